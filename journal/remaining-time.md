@@ -55,7 +55,29 @@ On 400 workers, one estimate was 7,020 s between two of 850 and 1,030 s. A stage
 trusting a stage's own tasks fully only from 10% of them gave 1,159 s. The figures above changed by one sample. That night lost workers and was canceled
 at 1,655 s with 24 queries unfinished, so it gives no error. From half of that time on, the predicted end stayed between 1,500 and 2,080 s.
 
+## Two errors that canceled each other
+
+A complete terabyte night of 1,302 s had 16 samples from half-time on, of which 7 were within 25%. Comparing each phase's estimate with its later
+slot time showed why. At half-time, stages on buckets were priced at 314,000 slot-seconds instead of 125,000, and the 62,000 of the remaining fills at 0.
+A few stages had read a large shuffle beside few bucket values, and had set the price of a value.
+
+The options were replayed on that night, and on two nights of 47 and 50 s at scale 8. For the fills, the replay knew their final size.
+
+| Estimator | Terabyte: within 25%, mean error | Scale 8 |
+|---|---|---|
+| Before | 7 of 16, 29% | 6 of 11 |
+| Only add the unfilled buckets | 3 of 16, 42% | 7 of 11 |
+| Only leave the fills out of the rate | 6 of 16, 47% | 4 of 11 |
+| Unfilled buckets, and shuffled bytes at the price of shuffle stages | 5 of 16, 33% | 7 of 11 |
+| Unfilled buckets, and prices of values and bytes fitted per phase | 10 of 16, 21% | 7 of 11 |
+| The same with a fixed cost per stage, but without the fills | 7 of 16, 27% | 6 of 11 |
+| **The same with both** | 12 of 16, 19% | 7 of 11 |
+
+The four remaining misses are in the last 150 s, and are 14 to 54 s too low.
+
+Two later nights at scale 8, on 4 and 3 workers, did not choose it. They had 11 of 17 samples within 25% (10 before), and end errors of at most 10%.
+Their fills ended before half-time, and their code still became faster.
+
 ## Open
 
-- Buckets that are still to be filled are not counted.
 - A stage's last tasks are priced like its mean task and at the whole cluster's rate, so a run that ends in one long task is always "about to end".

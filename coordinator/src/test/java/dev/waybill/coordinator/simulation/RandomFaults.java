@@ -26,6 +26,7 @@ final class RandomFaults {
     NONE,
     STAGES,
     BUCKETS,
+    JOINED_BUCKETS,
     STORED_BUCKETS
   }
 
@@ -86,6 +87,7 @@ final class RandomFaults {
                     case NONE -> SyntheticQuery.createRandom(events.random);
                     case STAGES -> SyntheticQuery.createOverlapping(seed, events.random);
                     case BUCKETS -> SyntheticQuery.createBucketReader(seed, events.random);
+                    case JOINED_BUCKETS -> SyntheticQuery.createBucketJoin(seed, events.random);
                     case STORED_BUCKETS ->
                         SyntheticQuery.createBucketReader(seed, events.random).storeBuckets();
                   }));
@@ -93,7 +95,7 @@ final class RandomFaults {
     if (sharing == Sharing.STORED_BUCKETS) {
       events.schedule(random.nextInt(2 * FAULT_PERIOD_MILLIS), cluster.storedBuckets::clear);
     }
-    if (sharing == Sharing.BUCKETS || sharing == Sharing.STORED_BUCKETS) {
+    if (sharesStages && sharing != Sharing.STAGES) {
       events.schedule(
           random.nextInt(FAULT_PERIOD_MILLIS),
           () -> events.drawElement(cluster.getWorkers()).cachedBuckets.clear());

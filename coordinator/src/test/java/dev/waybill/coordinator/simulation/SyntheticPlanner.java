@@ -74,7 +74,7 @@ final class SyntheticPlanner implements Planner {
     planningListener.accept(query);
     ExecutablePlan plan =
         ExecutablePlan.create(
-            query.getPlan(),
+            query.getPlan(offers),
             Map.of(SyntheticQuery.TABLE_NAME, InputTable.encodeSnapshot(query.table)),
             new QuerySettings(submission.getSettingsMap()),
             shape.slotCount());
@@ -123,6 +123,9 @@ final class SyntheticPlanner implements Planner {
               List.of(),
               stage.triggersReplan()));
     }
-    return plan.revise(new QueryPlan(stages), startedStageIds, shape.slotCount());
+    return plan.revise(
+        new QueryPlan(stages, List.of(), plan.queryPlan().partitionCount(), null),
+        startedStageIds,
+        shape.slotCount());
   }
 }

@@ -18,6 +18,7 @@ import dev.waybill.plan.stage.QueryPlan;
 import dev.waybill.plan.stage.Stage;
 import dev.waybill.plan.stage.StageOutput;
 import dev.waybill.protocol.TaskInput;
+import dev.waybill.sql.bucket.BucketOffer;
 import dev.waybill.sql.bucket.FileGroups;
 import dev.waybill.storage.table.DataFile;
 import dev.waybill.storage.table.FileList;
@@ -64,6 +65,9 @@ final class SyntheticQuery {
   private final int partitionCount;
   private final List<Stage> stages = new ArrayList<>();
   private int scannedFileCount;
+
+  /** Whether the plan shuffles the table unless the caches have its buckets. */
+  private boolean requiresCachedBuckets;
 
   SyntheticQuery(int fileCount, long fileBytes, int partitionCount) {
     this(fileCount, fileBytes, 1, partitionCount);
@@ -159,6 +163,27 @@ final class SyntheticQuery {
     return query;
   }
 
+  /**
+   * Like {@link #createBucketReader(long, SplittableRandom)}, but the reader also has a shuffle as
+   * input.
+   */
+  static SyntheticQuery createBucketJoin(long seed, SplittableRandom random) {
+    SyntheticQuery query = createBucketReader(seed, random);
+    PlanNode buckets = query.stages.getFirst().root().inputs().getFirst();
+    boolean shufflesResult = query.stages.size() > 1;
+    Volume volume = getVolume(query.stages.getFirst());
+    query.stages.clear();
+    query.addStage(List.of(createScan()), Volume.TINY, false, random.nextInt(4) == 0);
+    ShuffleRead.Mode mode =
+        random.nextBoolean() ? ShuffleRead.Mode.BROADCAST : ShuffleRead.Mode.PARTITIONED;
+    query.addStage(List.of(buckets, createRead(0, mode)), volume, true, false);
+    if (shufflesResult) {
+      query.shuffleResult(volume);
+    }
+    query.requiresCachedBuckets = random.nextBoolean();
+    return query;
+  }
+
   SyntheticQuery storeBuckets() {
     settings.put("reuse.store_buckets", "true");
     return this;
@@ -204,10 +229,14 @@ final class SyntheticQuery {
     stages.set(0, stage.withRoot(new Union(List.of(scan), stage.root().outputs())));
   }
 
-  /** Makes the only stage write a shuffle, from which a second stage computes the result. */
+  /** Makes the last stage write a shuffle, from which another stage computes the result. */
   void shuffleResult(Volume volume) {
     addStage(stages.removeLast().root().inputs(), volume, false, false);
-    addStage(List.of(createRead(0, ShuffleRead.Mode.PARTITIONED)), Volume.TINY, true, false);
+    addStage(
+        List.of(createRead(stages.size() - 1, ShuffleRead.Mode.PARTITIONED)),
+        Volume.TINY,
+        true,
+        false);
   }
 
   /** Makes later plans shuffle the table instead of reading its buckets. */
@@ -249,8 +278,22 @@ final class SyntheticQuery {
     stages.set(0, stage.withRoot(new Limit(scan, 0, (long) fileCount * partitionCount)));
   }
 
-  QueryPlan getPlan() {
-    return new QueryPlan(List.copyOf(stages));
+  QueryPlan getPlan(List<BucketOffer> offers) {
+    List<Stage> planned = new ArrayList<>(stages);
+    if (requiresCachedBuckets
+        && offers.stream().allMatch(offer -> offer.cachedGroupIds().isEmpty())) {
+      // The first stage has the rows of the buckets.
+      PlanNode join = stages.get(1).root();
+      planned.set(
+          1,
+          stages
+              .get(1)
+              .withRoot(
+                  new Union(
+                      List.of(createRead(0, ShuffleRead.Mode.PARTITIONED), join.inputs().getLast()),
+                      join.outputs())));
+    }
+    return new QueryPlan(planned, List.of(), partitionCount, null);
   }
 
   /** Evaluates each stage as a single task. */
@@ -262,7 +305,7 @@ final class SyntheticQuery {
             .toList();
     var input = new TaskInput(splits, 0, partitionCount, 1, 0, 0);
     long[] values = new long[stages.size()];
-    for (Stage stage : stages) {
+    for (Stage stage : getPlan(List.of()).stages()) {
       values[stage.id().value()] =
           computeTaskValue(stage, input, read -> values[read.stageId().value()]);
     }
@@ -291,7 +334,9 @@ final class SyntheticQuery {
                 .toArray();
     long value = Arrays.stream(terms).sum();
     for (PlanNode source : sources) {
-      if (source instanceof ShuffleRead read) {
+      if (source instanceof Scan scan && scan.buckets() != null) {
+        value *= mix(getSalt(stage), computeWaveValue(scan.buckets().groups())) | 1;
+      } else if (source instanceof ShuffleRead read) {
         long sum = fetcher.applyAsLong(read);
         value *= read.mode() == ShuffleRead.Mode.SPLITTABLE ? sum : mix(getSalt(stage), sum) | 1;
       }
