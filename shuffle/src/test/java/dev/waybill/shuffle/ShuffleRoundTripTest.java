@@ -250,7 +250,7 @@ class ShuffleRoundTripTest {
               batch -> {
                 for (List<Object> row : Values.getRows(projection.types(), batch)) {
                   long id = (Long) row.get(1);
-                  assertThat(row.get(0)).isEqualTo(id % 11 == 0 ? null : "row-" + id);
+                  assertThat(row.get(0)).isEqualTo(TestWorker.getLabel(id));
                   ids.add(id);
                 }
               });

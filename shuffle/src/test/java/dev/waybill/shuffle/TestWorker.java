@@ -204,7 +204,7 @@ final class TestWorker implements AutoCloseable {
   }
 
   /** The suffix prevents identifier codes, with which outputs would be too small for the tests. */
-  private static String getLabel(long id) {
+  static String getLabel(long id) {
     return id % 11 == 0 ? null : "row-" + id + ".";
   }
 }
