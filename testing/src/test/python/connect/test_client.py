@@ -71,6 +71,7 @@ class ValuesTest(SessionTestCase):
         rank = F.row_number().over(Window.partitionBy("key").orderBy("size"))
         expected_keys = [
             (left.distinct(), "bab"),
+            (left.withColumn("sizes", F.create_map("key", "size")).dropDuplicates(["key"]).sort("key"), "ab"),
             (right.union(left), "cbbaba"),
             (left.join(right, "key", "left"), "baba"),
             (left.join(right, "key", "right"), "cbb"),

@@ -21,6 +21,7 @@ import numpy
 import pandas
 import pyarrow
 import pyarrow.compute
+from pyspark import TaskContext
 from pyspark.errors import PySparkException, PythonException, UnsupportedOperationException
 from pyspark.sql import Row, Window
 from pyspark.sql import functions as F
@@ -116,6 +117,7 @@ class ScalarTest(SessionTestCase):
         self.assertEqual(right.join(left, remainder("a") == right.b + 2, "left").count(), 3)
         self.assertEqual(collect_rows(left.join(right, remainder(left.a, right.b + 4) == 4)), [(4, 1)])
         self.assertEqual(left.select(F.sum("a").over(Window.partitionBy(remainder("a")))).distinct().count(), 3)
+        self.assertEqual(self.spark.sql("SELECT remainder(a) + 1 FROM numbers").columns, ["(remainder(a) + 1)"])
         self.assertEqual(collect_rows(left.selectExpr("sum(remainder(a, divisor => 4))")), [(7,)])
         self.assertEqual(
             collect_rows(
@@ -205,6 +207,20 @@ class RelationTest(SessionTestCase):
         result = left.groupBy("key").cogroup(right.groupBy("name")).applyInPandas(count_rows, "k string, n int, s int")
 
         self.assertEqual(collect_rows(result), [("a", 2, 0), ("b", 1, 5), ("c", 0, 6), (None, 1, 7)])
+
+    def test_maps_the_requested_partitions(self):
+        def describe_partition(batches):
+            for rows in filter(len, [pandas.concat([pandas.DataFrame(), *batches])]):
+                is_sorted = rows.weight.is_monotonic_decreasing and TaskContext.get().partitionId() >= 0
+                yield rows.groupby("key", dropna=False, as_index=False).size().assign(is_sorted=is_sorted)
+
+        _, events = self.create_events()
+        expected = collect_rows(events.groupBy("key").agg(F.count("*"), F.lit(True)))
+
+        for partitions in [events.repartition(3, "key"), events.repartition(1)]:
+            sorted_rows = partitions.sortWithinPartitions(F.desc("weight"))
+            result = sorted_rows.mapInPandas(describe_partition, "key string, size bigint, is_sorted boolean")
+            self.assertEqual(collect_rows(result), expected)
 
     def test_maps_batches_to_any_number_of_rows(self):
         def repeat_heavy_rows(batches):
@@ -344,7 +360,7 @@ class EvaluationTest(SessionTestCase):
         frames = {
             "over a window": frame.select(mean("id").over(Window.partitionBy("id"))),
             "a lambda": frame.select(F.transform(F.array("id"), lambda item: identity(item))),
-            "partitions by columns": frame.repartition("id")
+            "not its direct input": frame.repartition("id")
             .select("id")
             .mapInPandas(lambda batches: batches, "id bigint"),
             "LEFT join": frame.join(other, identity(frame.id + other.other) == 2, "left"),

@@ -236,6 +236,8 @@ final class TaskAttempt implements TaskContext {
           resources.addResource(
               new PythonTask(
                   environment.python(),
+                  assignment.id().taskIndex(),
+                  assignment.id().attempt(),
                   getSettings().get(QuerySettings.PYTHON_TIMEOUT),
                   () -> isCanceled));
     }
@@ -318,8 +320,7 @@ final class TaskAttempt implements TaskContext {
   private long commitShuffleOutput() {
     AttemptId id = assignment.id();
     if (pythonTask != null) {
-      pythonTask.verifyAttempt(
-          getQueryId() + "-" + stage.getContext().stage().id() + "-" + id.taskIndex());
+      pythonTask.verifyAttempt(getQueryId() + "-" + stage.getContext().stage().id());
     }
     if (shuffleWriter != null) {
       return shuffleWriter.commitOutput(id.taskIndex(), id.attempt());

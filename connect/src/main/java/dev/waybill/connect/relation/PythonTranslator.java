@@ -43,6 +43,8 @@ import org.apache.spark.connect.proto.GroupMap;
 import org.apache.spark.connect.proto.MapPartitions;
 import org.apache.spark.connect.proto.PythonUDF;
 import org.apache.spark.connect.proto.Relation;
+import org.apache.spark.connect.proto.RepartitionByExpression;
+import org.apache.spark.connect.proto.Sort;
 
 /**
  * Translates the uses of Python functions. The code and the calling convention of each become an
@@ -53,6 +55,7 @@ public record PythonTranslator(Translation translation) {
   private static final Set<Integer> SCALAR_TYPES = Set.of(100, 101, 200, 204, 250, 251);
 
   private static final Set<Integer> AGGREGATE_TYPES = Set.of(202, 252);
+  private static final int DEFAULT_PARTITION_COUNT = 200;
   private static final Pattern WORKER_PROPERTY =
       Pattern.compile("spark\\.sql\\.(session\\.timeZone|execution\\.(pandas|pyspark)\\..*)");
   private static final String BATCH_SIZE_PROPERTY = "spark.sql.execution.arrow.maxRecordsPerBatch";
@@ -145,12 +148,35 @@ public record PythonTranslator(Translation translation) {
         });
   }
 
+  /** A partition that the job has requested is a group. Otherwise each task is a partition. */
   Frame translateMap(MapPartitions map) {
     if (map.getIsBarrier()) {
       throw Refusals.createUnsupported("Barrier execution");
+    }
+    Sort sort = map.getInput().getSort();
+    Relation partitions =
+        map.getInput().hasSort() && !sort.getIsGlobal() ? sort.getInput() : map.getInput();
+    if (partitions.hasRepartitionByExpression()
+        && partitions.getRepartitionByExpression().getPartitionExprsList().stream()
+            .noneMatch(Expression::hasSortOrder)) {
+      RepartitionByExpression repartition = partitions.getRepartitionByExpression();
+      int count =
+          repartition.hasNumPartitions() ? repartition.getNumPartitions() : DEFAULT_PARTITION_COUNT;
+      Expression hash = createCall("hash", repartition.getPartitionExprsList());
+      Expression index =
+          createCall(
+              "pmod",
+              List.of(
+                  hash,
+                  Expression.newBuilder()
+                      .setLiteral(Expression.Literal.newBuilder().setInteger(count))
+                      .build()));
+      return translateGroups(map.getFunc(), List.of(map.getInput()), List.of(List.of(index)));
+    } else if (partitions.getRepartition().getNumPartitions() == 1) {
+      return translateGroups(map.getFunc(), List.of(map.getInput()), List.of(List.of()));
     } else if (arrangesPartitions(map.getInput())) {
       throw Refusals.createUnsupported(
-          "mapInPandas or mapInArrow over sorted rows, partitions by columns or a single partition (use applyInPandas)");
+          "mapInPandas or mapInArrow after a sort, or after a repartition that is not its direct input,");
     }
     Frame input = translation.translateRelation(map.getInput());
     return addStreamCall(
@@ -158,6 +184,15 @@ public record PythonTranslator(Translation translation) {
         map.getFunc(),
         input.getColumns(),
         Map.of("column_names", List.of(input.getNames())));
+  }
+
+  private static Expression createCall(String name, List<Expression> arguments) {
+    return Expression.newBuilder()
+        .setUnresolvedFunction(
+            Expression.UnresolvedFunction.newBuilder()
+                .setFunctionName(name)
+                .addAllArguments(arguments))
+        .build();
   }
 
   /** Returns whether a function over the partitions of {@code relation} may rely on their rows. */

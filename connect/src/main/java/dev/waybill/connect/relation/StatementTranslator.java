@@ -3,8 +3,10 @@ package dev.waybill.connect.relation;
 import com.google.common.collect.Iterables;
 import dev.waybill.connect.type.Refusals;
 import dev.waybill.connect.type.SqlText;
+import dev.waybill.sql.frontend.binder.SparkVocabulary;
 import dev.waybill.sql.frontend.parser.SqlParser.DescribeContext;
 import dev.waybill.sql.frontend.parser.SqlParser.ExpressionContext;
+import dev.waybill.sql.frontend.parser.SqlParser.ExpressionItemContext;
 import dev.waybill.sql.frontend.parser.SqlParser.FunctionCallContext;
 import dev.waybill.sql.frontend.parser.SqlParser.InlineRowsContext;
 import dev.waybill.sql.frontend.parser.SqlParser.ModificationContext;
@@ -119,6 +121,13 @@ public final class StatementTranslator {
 
   Optional<String> replaceNode(ParserRuleContext node) {
     return switch (node) {
+      // The binder would name the column after the generated call.
+      case ExpressionItemContext item when item.getChildCount() == 1 && callsPython(item) ->
+          Optional.of(
+              SqlText.replaceNodes(item.expression(), this::replaceNode)
+                  + " AS "
+                  + SqlText.quoteName(
+                      SparkVocabulary.formatItem(Syntax.unwrapExpression(item.expression()))));
       case FunctionCallContext call ->
           new PythonTranslator(translation)
               .replaceCall(call, argument -> SqlText.replaceNodes(argument, this::replaceNode));
@@ -150,6 +159,14 @@ public final class StatementTranslator {
                   + TableReferences.getTargetName(statement).getText());
       default -> Optional.empty();
     };
+  }
+
+  private boolean callsPython(ParserRuleContext node) {
+    return Syntax.findNodes(node, FunctionCallContext.class).stream()
+        .anyMatch(call ->
+            new PythonTranslator(translation)
+                .findFunction(Syntax.getIdentifier(call.functionName()))
+                .isPresent());
   }
 
   private Expression findArgument(String parameter) {

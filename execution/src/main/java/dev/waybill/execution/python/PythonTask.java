@@ -34,7 +34,9 @@ public final class PythonTask implements AutoCloseable {
 
   /** The ordinals are those of {@code waybill_runner.py}. */
   public enum Request {
-    /** Has the definition of the function, and the files that it names. */
+    /**
+     * Has the task index, the attempt, the definition of the function and the files that it names.
+     */
     OPEN,
     /** Has an Arrow stream. */
     INPUT,
@@ -59,6 +61,8 @@ public final class PythonTask implements AutoCloseable {
   }
 
   private final PythonRuntime runtime;
+  private final int taskIndex;
+  private final int attempt;
   private final Duration timeout;
   private final BooleanSupplier isCanceled;
   private final Set<Integer> openCallIds = new HashSet<>();
@@ -70,7 +74,14 @@ public final class PythonTask implements AutoCloseable {
   private volatile long requestNanos = NO_REQUEST;
   private volatile boolean isStopped;
 
-  public PythonTask(PythonRuntime runtime, Duration timeout, BooleanSupplier isCanceled) {
+  public PythonTask(
+      PythonRuntime runtime,
+      int taskIndex,
+      int attempt,
+      Duration timeout,
+      BooleanSupplier isCanceled) {
+    this.taskIndex = taskIndex;
+    this.attempt = attempt;
     this.runtime = runtime;
     this.timeout = timeout;
     this.isCanceled = isCanceled;
@@ -88,12 +99,12 @@ public final class PythonTask implements AutoCloseable {
   }
 
   /**
-   * Throws unless all attempts that passed this check for {@code taskName} had the same rows.
+   * Throws unless all attempts of the task that passed this check had the same rows.
    *
-   * @param taskName identifies the task within its session
+   * @param stageName identifies the stage within its session
    */
-  public void verifyAttempt(String taskName) {
-    String key = sessionKey + "/digests/" + taskName;
+  public void verifyAttempt(String stageName) {
+    String key = sessionKey + "/digests/" + stageName + "-" + taskIndex;
     byte[] content = Longs.toByteArray(digest);
     if (!runtime.store.putIfAbsent(key, content)
         && !Arrays.equals(content, runtime.store.readObject(key).orElse(null))) {
@@ -121,6 +132,8 @@ public final class PythonTask implements AutoCloseable {
         function,
         Request.OPEN,
         stream -> {
+          stream.writeInt(taskIndex);
+          stream.writeInt(attempt);
           stream.writeInt(objects.size());
           for (byte[] object : objects) {
             stream.writeInt(object.length);

@@ -15,7 +15,7 @@ from typing import Any
 
 import pyarrow as pa
 import pyspark
-from pyspark import worker
+from pyspark import TaskContext, worker
 from pyspark.sql.conversion import ArrowTableToRowsConversion
 from pyspark.sql.pandas.serializers import ArrowStreamSerializer
 from pyspark.sql.pandas.types import from_arrow_schema, to_arrow_type
@@ -26,9 +26,9 @@ from waybill_coercion import create_array
 PYSPARK_VERSION = "4.1."
 MAX_OUTPUT_BYTES = 4 << 20
 MAX_OUTPUT_ROW_COUNT = 1 << 16
-STRUCT_INPUT_TYPES = {
-    PythonEvalType.SQL_MAP_PANDAS_ITER_UDF,
-    PythonEvalType.SQL_MAP_ARROW_ITER_UDF,
+PARTITION_TYPES = {PythonEvalType.SQL_MAP_PANDAS_ITER_UDF, PythonEvalType.SQL_MAP_ARROW_ITER_UDF}
+DEFAULT_PARTITION_BATCH_ROW_COUNT = 10_000
+STRUCT_INPUT_TYPES = PARTITION_TYPES | {
     PythonEvalType.SQL_GROUPED_MAP_ARROW_UDF,
     PythonEvalType.SQL_GROUPED_MAP_ARROW_ITER_UDF,
 }
@@ -81,9 +81,9 @@ def encode_header(definition: Definition, input_types: StructType) -> io.BytesIO
             for index, keyword in enumerate(keywords)
         ]
     else:
-        key_count = definition.get("key_count")
         offsets = [0]
-        if key_count is not None:
+        if definition["eval_type"] not in PARTITION_TYPES:
+            key_count = definition["key_count"]
             offsets = [
                 offset
                 for names in definition["column_names"]
@@ -92,6 +92,12 @@ def encode_header(definition: Definition, input_types: StructType) -> io.BytesIO
         arguments = [struct.pack(">i", offset) for offset in offsets]
     parts += [struct.pack(">?ii", False, 1, len(arguments)), *arguments, struct.pack(">i", 1)]
     return io.BytesIO(b"".join(parts))
+
+
+def set_task_context(task_index: int, attempt: int) -> None:
+    context = TaskContext._getOrCreate()
+    context._partitionId, context._attemptNumber, context._cpus = task_index, attempt, 1
+    context._localProperties, context._resources = {}, {}
 
 
 def install_files(names: list[str], contents: list[bytes], object_ids: list[str]) -> None:
@@ -198,8 +204,9 @@ class Call:
         commands = type("Commands", (), {"_read_with_length": lambda _: (function, result_type)})
         header = encode_header(self.definition, input_types)
         evaluate, _, deserializer, serializer = worker.read_udfs(commands, header, eval_type)
-        stream = BatchStream(self.read_streams(), self.emit_output)
-        serializer.dump_stream(evaluate(0, deserializer.load_stream(stream)), stream)
+        for items in self.read_partitions():
+            stream = BatchStream(items, self.emit_output)
+            serializer.dump_stream(evaluate(0, deserializer.load_stream(stream)), stream)
 
     def evaluate_rows(self, function: Callable[..., Any], input_types: StructType, result_type: DataType) -> None:
         keywords = [keyword for keyword in self.definition["keywords"] if keyword]
@@ -226,23 +233,37 @@ class Call:
                 results = (function() for _ in range(batch.num_rows))  # type: ignore[assignment]
             self.emit_output(create_array(list(results), result_type, self.result_type))
 
-    def read_streams(self) -> Iterator[Any]:
-        """Yields the items of a BatchStream. A group arrives as one list of structs per input."""
-        column_names = self.definition.get("column_names")
-        if "key_count" not in self.definition:
+    def read_partitions(self) -> Iterator[Iterator[Any]]:
+        """Yields the items of a BatchStream for each evaluation of PySpark's wrapper of the function."""
+        column_names = self.definition.get("column_names", [])
+        if not column_names:
+            yield iter([self.read_inputs()])
+        elif "key_count" not in self.definition:
+            yield iter([(self.name_columns(batch.columns, column_names[0]) for batch in self.read_inputs())])
+        elif self.definition["eval_type"] in PARTITION_TYPES:
+            key_count = self.definition["key_count"]
+            step = self.definition["max_row_count"] or DEFAULT_PARTITION_BATCH_ROW_COUNT
+            for (group,) in self.read_groups():
+                rows = self.name_columns(group.flatten()[key_count:], column_names[0][key_count:])
+                yield iter([[rows.slice(start, step) for start in range(0, rows.num_rows, step)]])
+        else:
             yield (
-                self.name_columns(batch.columns, column_names[0]) if column_names else batch
-                for batch in self.read_inputs()
+                item
+                for groups in self.read_groups()
+                for item in [
+                    len(groups),
+                    *([self.name_columns(group.flatten(), names)] for group, names in zip(groups, column_names)),
+                ]
             )
-            return
+
+    def read_groups(self) -> Iterator[list[pa.StructArray]]:
+        """A group arrives as one list of structs per input. Only an aggregate is called without rows."""
         is_aggregate = "keywords" in self.definition
         for batch in self.read_inputs():
             for row in range(batch.num_rows):
                 groups = [lists.slice(row, 1).flatten() for lists in batch.columns]
                 if is_aggregate or any(map(len, groups)):
-                    yield len(groups)
-                    for group, names in zip(groups, self.definition["column_names"]):
-                        yield [self.name_columns(group.flatten(), names)]
+                    yield groups
 
     def name_columns(self, columns: list[pa.Array], names: list[str]) -> pa.RecordBatch:
         if self.definition["eval_type"] in STRUCT_INPUT_TYPES:

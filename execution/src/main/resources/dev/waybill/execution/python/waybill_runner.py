@@ -46,12 +46,13 @@ def format_failure(error: BaseException) -> str:
 def serve_requests(requests: BinaryIO, responses: BinaryIO) -> None:
     # These imports start threads, so they follow the isolation.
     import pyarrow
-    from waybill_calls import Call
+    from waybill_calls import Call, set_task_context
 
     calls: dict[int, Call] = {}
     while header := requests.read(1):
         request, call_id = Request(header[0]), read_integer(requests)
         if request == Request.OPEN:
+            set_task_context(task_index=read_integer(requests), attempt=read_integer(requests))
             calls[call_id] = Call([requests.read(read_integer(requests)) for _ in range(read_integer(requests))])
         elif request == Request.INPUT:
             calls[call_id].add_input(*pyarrow.ipc.open_stream(requests))

@@ -194,10 +194,12 @@ final class SelectBinder {
     if (clause == null || clause.DISTINCT() == null) {
       return List.of();
     }
-    SetOperationBinder.checkComparable(selectList.getValues(), "DISTINCT", rules);
-    return clause.ON() == null
-        ? selectList.getValues()
-        : clause.expressions().expression().stream().map(this::bindOutputKey).toList();
+    List<Expression> keys =
+        clause.ON() == null
+            ? selectList.getValues()
+            : clause.expressions().expression().stream().map(this::bindOutputKey).toList();
+    SetOperationBinder.checkComparable(keys, "DISTINCT", rules);
+    return keys;
   }
 
   private List<SortExpression> bindOrderBy(OrderByContext orderBy) {
