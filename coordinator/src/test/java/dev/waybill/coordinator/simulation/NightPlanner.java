@@ -82,7 +82,10 @@ final class NightPlanner implements Planner {
               target.estimateRowCount() * computeRowBytes(target.layout()),
               target.estimateRowCount() * WAVE_NANOS_PER_ROW);
       case StageOutput.Cache target ->
-          new StageSize(0, 0, target.estimateRowCount() * WAVE_NANOS_PER_ROW);
+          new StageSize(
+              0,
+              0,
+              stage.getInputIds().isEmpty() ? 0 : target.estimateRowCount() * WAVE_NANOS_PER_ROW);
       default -> sizesByStage.get(ByteString.copyFrom(PlanCodec.encodeStage(stage)));
     };
   }

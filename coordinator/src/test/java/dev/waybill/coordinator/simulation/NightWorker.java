@@ -8,10 +8,7 @@ import dev.waybill.metadata.FetchActivity;
 import dev.waybill.metadata.LocationTable;
 import dev.waybill.metadata.StageId;
 import dev.waybill.metadata.WorkerEntry;
-import dev.waybill.plan.PlanCodec;
-import dev.waybill.plan.bucket.BucketLayout;
-import dev.waybill.plan.bucket.BucketRange;
-import dev.waybill.plan.bucket.FileGroup;
+import dev.waybill.plan.bucket.MissingBucketException;
 import dev.waybill.plan.node.PlanStageId;
 import dev.waybill.plan.node.Scan;
 import dev.waybill.plan.stage.Stage;
@@ -60,6 +57,7 @@ final class NightWorker implements WorkerBackend {
   private static final long STORE_LATENCY_MILLIS = 100;
   private static final long UPLOAD_MILLIS_PER_OBJECT = 5;
   private static final long UPLOAD_BYTES_PER_MILLISECOND = 50_000;
+  private static final double BUCKET_UPLOAD_VALUE = 20;
   static final long MEMORY_BYTES_PER_SLOT = 800L << 20;
 
   /** What the workers of one cluster share. */
@@ -67,7 +65,7 @@ final class NightWorker implements WorkerBackend {
     final Map<StageId, StageSize> sizesByStage = new HashMap<>();
     final Map<StageId, Long> outputBytesByStage = new HashMap<>();
     final Map<StageId, BitSet> finishedTasksByStage = new HashMap<>();
-    final Map<String, BitSet> builtBucketsByGroupKey = new HashMap<>();
+    final Map<String, NightBuckets.Group> groupsByKey = new HashMap<>();
 
     /** The most that a worker's shuffles and buckets have filled of its disk. */
     double maxDiskShare;
@@ -80,7 +78,7 @@ final class NightWorker implements WorkerBackend {
     /** The part of {@link #taskMillis} that computed an output or a bucket again. */
     long repeatedMillis;
 
-    /** The time of the attempts that a lost source ended, and of the uploads. */
+    /** The time of the attempts that a lost source ended, and of the uploads of shuffles. */
     long restartedMillis;
 
     long uploadMillis;
@@ -94,9 +92,8 @@ final class NightWorker implements WorkerBackend {
   record Task(
       StageContext context, Map<PlanStageId, LocationTable> tables, TaskAssignment assignment) {}
 
-  private record Upload(double value, long byteCount, CompletableFuture<Long> result) {}
-
-  private record CachedGroup(long bucketBytes, BitSet buckets) {}
+  private record Upload(
+      double value, long byteCount, boolean isBucket, CompletableFuture<Long> result) {}
 
   private final SimulatedCluster cluster;
   private final NightPlanner planner;
@@ -110,9 +107,8 @@ final class NightWorker implements WorkerBackend {
   private final Set<AttemptId> runningIds = new HashSet<>();
 
   private final Map<StageId, Long> bytesByStage = new HashMap<>();
-  private final Map<String, Long> pinnedBytesByLayout = new HashMap<>();
+  private final NightBuckets buckets;
   private final Map<String, BitSet> cachedRowGroupsByUri = new HashMap<>();
-  private final Map<String, CachedGroup> cachedGroupsByKey = new HashMap<>();
   private final NightInputs inputs;
 
   /** The lost source of each running attempt that waits. */
@@ -140,6 +136,7 @@ final class NightWorker implements WorkerBackend {
     this.slotCount = slotCount;
     this.diskBytes = diskBytes;
     incarnation = new UUID(1, index);
+    buckets = new NightBuckets(records.groupsByKey);
     inputs = new NightInputs(records.lostIncarnations);
     process = new SimulatedProcess(cluster.events, "worker-" + index);
     session =
@@ -227,7 +224,11 @@ final class NightWorker implements WorkerBackend {
   public CompletableFuture<Long> uploadOutputs(
       StageId shuffleId, int[] mapIndexes, int[] attempts, double value) {
     long byteCount = mapIndexes.length * records.outputBytesByStage.get(shuffleId);
-    var upload = new Upload(value, byteCount, new CompletableFuture<>());
+    return submitUpload(value, byteCount, /* isBucket= */ false);
+  }
+
+  private CompletableFuture<Long> submitUpload(double value, long byteCount, boolean isBucket) {
+    var upload = new Upload(value, byteCount, isBucket, new CompletableFuture<>());
     queuedUploads.add(upload);
     process.schedule(STORE_LATENCY_MILLIS, this::startUpload);
     return upload.result();
@@ -242,7 +243,7 @@ final class NightWorker implements WorkerBackend {
         UPLOAD_MILLIS_PER_OBJECT + upload.byteCount() / UPLOAD_BYTES_PER_MILLISECOND;
     isUploading = true;
     pendingUploadMillis += runningIds.isEmpty() ? 0 : durationMillis;
-    records.uploadMillis += durationMillis;
+    records.uploadMillis += upload.isBucket() ? 0 : durationMillis;
     process.schedule(
         durationMillis,
         () -> {
@@ -284,36 +285,24 @@ final class NightWorker implements WorkerBackend {
         .setFreeBytes(diskBytes)
         .setUsedBytes(getUsedBytes())
         .setUnevictableBytes(getUsedBytes())
-        .putAllPinnedBytesByLayout(pinnedBytesByLayout)
+        .putAllPinnedBytesByLayout(buckets.getPinnedBytesByLayout())
         .build();
   }
 
   @Override
   public void pinLayouts(Set<String> layoutIds) {
-    pinnedBytesByLayout.keySet().retainAll(layoutIds);
-    layoutIds.forEach(id -> pinnedBytesByLayout.putIfAbsent(id, 0L));
+    buckets.pinLayouts(layoutIds);
   }
 
-  /** The entries that the leader no longer relies on can be evicted. */
   @Override
   public void pinHeldBuckets(HeldBuckets held) {
-    BucketLayout layout = PlanCodec.decodeLayout(held.getLayout().toByteArray());
-    long byteCount = 0;
-    for (HeldBuckets.Range range : held.getRangesList()) {
-      for (String groupId : range.getGroupIdsList()) {
-        CachedGroup group = cachedGroupsByKey.get(layout.getGroupKey(groupId));
-        byteCount +=
-            group == null
-                ? 0
-                : group.bucketBytes()
-                    * group.buckets().get(range.getStart(), range.getEnd()).cardinality();
-      }
-    }
-    pinnedBytesByLayout.replace(layout.id(), byteCount);
+    buckets.pinHeldBuckets(
+        held, byteCount -> submitUpload(BUCKET_UPLOAD_VALUE, byteCount, /* isBucket= */ true));
   }
 
   private long getUsedBytes() {
-    return shuffleBytes + pinnedBytesByLayout.values().stream().mapToLong(Long::longValue).sum();
+    return shuffleBytes
+        + buckets.getPinnedBytesByLayout().values().stream().mapToLong(Long::longValue).sum();
   }
 
   private void sendHeartbeat() {
@@ -368,6 +357,18 @@ final class NightWorker implements WorkerBackend {
 
   /** A task fetches during its first half. */
   private void computeTask(Task task) {
+    List<String> missingKeys = buckets.findMissingGroupKeys(task);
+    if (!missingKeys.isEmpty()) {
+      var failure = new TaskOutcome.Failed(new MissingBucketException("simulated", missingKeys));
+      process.schedule(
+          STORE_LATENCY_MILLIS,
+          () -> {
+            if (runningIds.contains(task.assignment().id())) {
+              failTask(task, failure);
+            }
+          });
+      return;
+    }
     StageContext context = task.context();
     StageSize size =
         records.sizesByStage.computeIfAbsent(
@@ -375,7 +376,10 @@ final class NightWorker implements WorkerBackend {
     double meanMillis =
         Math.min(MAX_TASK_MILLIS, size.taskNanos() / context.taskCount() / 1e6)
             + (double) computeTaskBytes(context, size) / OUTPUT_BYTES_PER_MILLISECOND;
-    long durationMillis = 1 + (long) (cluster.events.random.nextDouble(0.7, 1.3) * meanMillis);
+    long durationMillis =
+        1
+            + buckets.copyEntries(task)
+            + (long) (cluster.events.random.nextDouble(0.7, 1.3) * meanMillis);
     long delayMillis = pendingUploadMillis + (inputs.readsStore(task) ? STORE_LATENCY_MILLIS : 0);
     pendingUploadMillis = 0;
     if (!records.lostIncarnations.isEmpty() && inputs.requiresFetch(task)) {
@@ -394,7 +398,7 @@ final class NightWorker implements WorkerBackend {
     process.schedule(delayMillis + durationMillis, () -> finishTask(task, size, durationMillis));
   }
 
-  private void failTask(Task task, TaskOutcome.FetchFailed failure) {
+  private void failTask(Task task, TaskOutcome failure) {
     runningIds.remove(task.assignment().id());
     awaitedSourceIds.remove(task.assignment().id());
     task.assignment().outcomeListener().accept(failure);
@@ -423,7 +427,11 @@ final class NightWorker implements WorkerBackend {
       case StageOutput.Result _ -> {}
       case StageOutput.Cache output -> {
         boolean isCopy = context.stage().getInputIds().isEmpty();
-        isRepeated |= buildBuckets(output, id.taskIndex()) && !isCopy;
+        cluster.events.checkInvariant(
+            buckets.getPinnedBytesByLayout().containsKey(output.layout().id()),
+            "%s is not pinned",
+            output.layout());
+        isRepeated |= buckets.addEntries(output, id.taskIndex()) && !isCopy;
       }
       default -> {
         bytesByStage.merge(id.stageId(), byteCount, Long::sum);
@@ -479,33 +487,5 @@ final class NightWorker implements WorkerBackend {
         (int) (split.offset() / ROW_GROUP_BYTES),
         (int) ((split.offset() + split.length()) / ROW_GROUP_BYTES));
     records.downloadedBytes += ROW_GROUP_BYTES * (cachedRowGroups.cardinality() - previousCount);
-  }
-
-  /** Returns whether one of the buckets was built before. */
-  private boolean buildBuckets(StageOutput.Cache output, int taskIndex) {
-    BucketLayout layout = output.layout();
-    BucketRange range = output.ranges().get(taskIndex).range();
-    cluster.events.checkInvariant(
-        pinnedBytesByLayout.containsKey(layout.id()), "%s is not pinned", layout);
-    boolean isRepeated = false;
-    for (FileGroup group : output.groups()) {
-      BitSet built =
-          records.builtBucketsByGroupKey.computeIfAbsent(
-              layout.getGroupKey(group.id()), _ -> new BitSet());
-      isRepeated |= !built.get(range.start(), range.end()).isEmpty();
-      built.set(range.start(), range.end());
-      long bucketBytes =
-          (long)
-              (NightPlanner.computeRowBytes(layout)
-                  * (double) group.rowCount()
-                  / layout.bucketCount());
-      cachedGroupsByKey
-          .computeIfAbsent(
-              layout.getGroupKey(group.id()), _ -> new CachedGroup(bucketBytes, new BitSet()))
-          .buckets()
-          .set(range.start(), range.end());
-      pinnedBytesByLayout.merge(layout.id(), bucketBytes * range.getBucketCount(), Long::sum);
-    }
-    return isRepeated;
   }
 }

@@ -125,7 +125,8 @@ final class BucketDispatcher {
               ownerships.computeIfAbsent(
                   bucketCount, _ -> new BucketOwnership(launcher.placement, bucketCount));
           var pass = new BucketPass(stages);
-          ownership.refreshOwners(pass, lastRefreshMillis);
+          ownership.refreshOwners(
+              new BucketBacklog(stages, ownership.getOwners().size()), lastRefreshMillis);
           cycles.add(
               new Cycle(
                   ownership,

@@ -1,6 +1,8 @@
 package dev.waybill.coordinator.scheduler.dispatch;
 
 import dev.waybill.coordinator.scheduler.worker.BucketPlacement;
+import dev.waybill.coordinator.scheduler.worker.WorkerPool;
+import dev.waybill.coordinator.scheduler.worker.WorkerSpeeds;
 import dev.waybill.coordinator.scheduler.worker.WorkerState;
 import dev.waybill.coordinator.state.BucketHolders;
 import java.util.ArrayDeque;
@@ -12,6 +14,8 @@ import java.util.Map;
 
 /** The order in which each owner visits its buckets, for all layouts with one bucket count. */
 final class BucketOwnership {
+  private static final long MAX_IDLE_MILLIS = 500;
+
   /** The buckets of one cache. */
   static final class Owner {
     final long cacheId;
@@ -26,8 +30,15 @@ final class BucketOwnership {
     int stolenBucketIndex = -1;
 
     boolean isAvailable = true;
+
+    /** Whether it does not run its pending tasks, because it is excluded or its disk is full. */
     boolean isStalled;
+
+    boolean hasIdleSlot;
     boolean hasSpaceForReplica = true;
+
+    /** The last time at which it ran a task, or had none to run. */
+    long lastProgressMillis;
 
     /** See {@link WorkerSpeeds#getCapacity}. */
     double capacity = 1;
@@ -57,11 +68,14 @@ final class BucketOwnership {
   }
 
   /** Applies the changes of the {@link BucketPlacement}, and assigns buckets to idle workers. */
-  void refreshOwners(BucketPass pass, long nowMillis) {
+  void refreshOwners(BucketStealing.Backlog backlog, long nowMillis) {
     BucketHolders newOwners = placement.getOwners(bucketCount);
     if (!newOwners.equals(appliedOwners)) {
       BitSet movedIndexes = newOwners.findDifferences(appliedOwners);
-      owners.values().forEach(owner -> owner.bucketIndexes.removeIf(movedIndexes::get));
+      for (Owner owner : owners.values()) {
+        owner.bucketIndexes.stream().filter(movedIndexes::get).forEach(owner.replicaIndexes::set);
+        owner.bucketIndexes.removeIf(movedIndexes::get);
+      }
       movedIndexes.stream()
           .forEach(index ->
               owners
@@ -78,10 +92,21 @@ final class BucketOwnership {
     for (Owner owner : owners.values()) {
       WorkerState worker = placement.findHolder(owner.cacheId);
       owner.isAvailable = placement.isEligible(owner.cacheId);
-      owner.isStalled = placement.isStalled(owner.cacheId);
+      owner.hasIdleSlot = worker != null && WorkerPool.hasIdleSlot(worker);
+      boolean isIdleWithTasks =
+          owner.isAvailable
+              && worker != null
+              && worker.getAttemptCount() == 0
+              && owner.bucketIndexes.stream().anyMatch(backlog::hasPendingTask);
+      if (!isIdleWithTasks) {
+        owner.lastProgressMillis = nowMillis;
+      }
+      owner.isStalled =
+          placement.isStalled(owner.cacheId)
+              || nowMillis - owner.lastProgressMillis >= MAX_IDLE_MILLIS;
       owner.hasSpaceForReplica = placement.hasSpaceForCopies(owner.cacheId);
       owner.capacity = worker == null ? 1 : placement.speeds.getCapacity(worker);
     }
-    BucketStealing.assignBuckets(owners.values(), pass);
+    BucketStealing.assignBuckets(owners.values(), backlog);
   }
 }

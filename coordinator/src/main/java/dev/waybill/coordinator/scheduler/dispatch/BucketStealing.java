@@ -1,13 +1,11 @@
 package dev.waybill.coordinator.scheduler.dispatch;
 
 import dev.waybill.coordinator.scheduler.dispatch.BucketOwnership.Owner;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.Comparator;
-import java.util.Deque;
-import java.util.Iterator;
 import java.util.List;
 import java.util.OptionalInt;
 import java.util.PriorityQueue;
@@ -24,19 +22,33 @@ final class BucketStealing {
   /** The time that an owner still needs, from which its buckets get replicas. */
   private static final double MIN_BACKLOG_NANOS = 500e6;
 
-  /** The pending tasks of the runnable stages with one bucket count. */
+  /** A worker that has other tasks to run only shortens a long wait. */
+  private static final double MIN_BACKLOG_NANOS_FOR_BUSY_THIEF = 2e9;
+
+  /** The sender's part of the time of a copy. The receiver's part is free if that is idle. */
+  private static final double SENDER_SHARE = 0.3;
+
+  /** The tasks with one bucket count that any worker could launch. */
   interface Backlog {
     boolean hasPendingTask(int bucketIndex);
 
     /** Returns the running time of the pending tasks of a bucket. */
     double estimateTaskNanos(int bucketIndex);
 
-    /** Returns the time that a holder needs to send the entries which those tasks read. */
+    /** Returns the time for sending the entries and inputs which those tasks read. */
     double estimateCopyNanos(int bucketIndex);
   }
 
-  /** An owner, and its buckets with pending tasks that no other worker takes. */
-  private record Victim(Owner owner, Deque<Integer> bucketIndexes, double backlogNanos) {}
+  /**
+   * An owner, and its buckets with pending tasks that no other worker takes.
+   *
+   * @param taskNanos the running time of those tasks
+   */
+  private record Victim(Owner owner, List<Integer> bucketIndexes, double taskNanos) {
+    double getBacklogNanos() {
+      return owner.isStalled ? Double.MAX_VALUE : taskNanos / owner.capacity;
+    }
+  }
 
   private final Backlog backlog;
   private final BitSet stolenIndexes = new BitSet();
@@ -69,34 +81,53 @@ final class BucketStealing {
       return;
     }
     Queue<Victim> victims =
-        new PriorityQueue<>(Comparator.comparingDouble(victim -> -victim.backlogNanos()));
+        new PriorityQueue<>(Comparator.comparingDouble(victim -> -victim.getBacklogNanos()));
     for (Owner owner : owners) {
-      addVictim(
-          victims,
-          owner,
+      List<Integer> bucketIndexes =
           owner.bucketIndexes.stream()
               .filter(this::isStealable)
-              .collect(Collectors.toCollection(ArrayDeque::new)));
+              .collect(Collectors.toCollection(ArrayList::new));
+      if (!bucketIndexes.isEmpty()) {
+        victims.add(
+            new Victim(
+                owner,
+                bucketIndexes,
+                bucketIndexes.stream().mapToDouble(backlog::estimateTaskNanos).sum()));
+      }
     }
-    for (Iterator<Owner> thieves = idleOwners.iterator();
-        thieves.hasNext() && !victims.isEmpty(); ) {
-      Victim victim = victims.remove();
-      stealBucket(thieves.next(), victim.bucketIndexes().removeLast());
-      addVictim(victims, victim.owner(), victim.bucketIndexes());
+    // A victim that is not worth the copy of an idle thief is not worth that of a busy one.
+    idleOwners.sort(Comparator.comparing(owner -> !owner.hasIdleSlot));
+    for (Owner thief : idleOwners) {
+      while (thief.stolenBucketIndex < 0
+          && !victims.isEmpty()
+          && victims.element().getBacklogNanos() > MIN_BACKLOG_NANOS) {
+        stealCostliestBucket(thief, victims);
+      }
     }
   }
 
-  /** Adds {@code owner} if the bucket that it would reach last is worth a copy. */
-  private void addVictim(Queue<Victim> victims, Owner owner, Deque<Integer> bucketIndexes) {
-    if (bucketIndexes.isEmpty()) {
-      return;
-    }
-    double taskNanos = backlog.estimateTaskNanos(bucketIndexes.getLast());
-    double copyNanos = backlog.estimateCopyNanos(bucketIndexes.getLast());
-    double backlogNanos = bucketIndexes.size() * taskNanos / owner.capacity;
-    if (owner.isStalled
-        || (taskNanos > copyNanos && backlogNanos > MIN_BACKLOG_NANOS + copyNanos)) {
-      victims.add(new Victim(owner, bucketIndexes, backlogNanos));
+  /** Removes the first victim unless its bucket with the most pending work is worth a copy. */
+  private void stealCostliestBucket(Owner thief, Queue<Victim> victims) {
+    Victim victim = victims.remove();
+    // Of equal buckets, the owner would reach the last one last.
+    Integer bucketIndex =
+        Collections.max(
+            victim.bucketIndexes().reversed(),
+            Comparator.comparingDouble(backlog::estimateTaskNanos));
+    double taskNanos = backlog.estimateTaskNanos(bucketIndex);
+    double minBacklogNanos =
+        thief.hasIdleSlot ? MIN_BACKLOG_NANOS : MIN_BACKLOG_NANOS_FOR_BUSY_THIEF;
+
+    double copyNanos = backlog.estimateCopyNanos(bucketIndex);
+    if (victim.owner().isStalled
+        || (taskNanos > (thief.hasIdleSlot ? SENDER_SHARE : 1) * copyNanos
+            && victim.getBacklogNanos() > minBacklogNanos + copyNanos)) {
+      stealBucket(thief, bucketIndex);
+      victim.bucketIndexes().remove(bucketIndex);
+      if (!victim.bucketIndexes().isEmpty()) {
+        victims.add(
+            new Victim(victim.owner(), victim.bucketIndexes(), victim.taskNanos() - taskNanos));
+      }
     }
   }
 

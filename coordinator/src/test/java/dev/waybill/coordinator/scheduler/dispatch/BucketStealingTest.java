@@ -10,8 +10,12 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class BucketStealingTest {
   /** Only the three buckets of the first owner have pending tasks. */
-  private record FirstOwnerBacklog(double taskNanos, double copyNanos)
+  private record FirstOwnerBacklog(List<Double> taskNanos, double copyNanos)
       implements BucketStealing.Backlog {
+    FirstOwnerBacklog(double taskNanos, double copyNanos) {
+      this(List.of(taskNanos, taskNanos, taskNanos), copyNanos);
+    }
+
     @Override
     public boolean hasPendingTask(int bucketIndex) {
       return bucketIndex < 3;
@@ -19,7 +23,7 @@ class BucketStealingTest {
 
     @Override
     public double estimateTaskNanos(int bucketIndex) {
-      return taskNanos;
+      return taskNanos.get(bucketIndex);
     }
 
     @Override
@@ -39,13 +43,29 @@ class BucketStealingTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"1e8, 0", "1e9, 2e9"})
+  @CsvSource({"1e8, 0", "1e9, 4e9"})
   void usesOnlyExistingReplicasForASmallBacklogOrACostlyCopy(double taskNanos, double copyNanos) {
     owners.getLast().replicaIndexes.set(0);
 
     BucketStealing.assignBuckets(owners, new FirstOwnerBacklog(taskNanos, copyNanos));
 
     assertThat(owners).extracting(owner -> owner.stolenBucketIndex).containsExactly(-1, -1, 0);
+  }
+
+  @Test
+  void leavesABusyWorkerToItsOtherTasksIfTheCopyCostsMoreThanItSaves() {
+    owners.get(1).hasIdleSlot = false;
+
+    BucketStealing.assignBuckets(owners, new FirstOwnerBacklog(3e9, 4e9));
+
+    assertThat(owners).extracting(owner -> owner.stolenBucketIndex).containsExactly(-1, -1, 2);
+  }
+
+  @Test
+  void judgesAnOwnerByAllOfItsBuckets() {
+    BucketStealing.assignBuckets(owners, new FirstOwnerBacklog(List.of(5e9, 4e9, 1e6), 1e8));
+
+    assertThat(owners).extracting(owner -> owner.stolenBucketIndex).containsExactly(-1, 0, 1);
   }
 
   @Test
@@ -59,6 +79,7 @@ class BucketStealingTest {
 
   private static Owner createOwner(long cacheId, Integer... bucketIndexes) {
     var owner = new Owner(cacheId);
+    owner.hasIdleSlot = true;
     owner.bucketIndexes.addAll(List.of(bucketIndexes));
     return owner;
   }

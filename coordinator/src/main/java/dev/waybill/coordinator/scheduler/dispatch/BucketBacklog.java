@@ -1,0 +1,67 @@
+package dev.waybill.coordinator.scheduler.dispatch;
+
+import com.google.common.base.Suppliers;
+import dev.waybill.coordinator.scheduler.stage.StageExecution;
+import dev.waybill.plan.node.ShuffleRead;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.Supplier;
+
+/** The pending tasks of the stages with one bucket count whose inputs are complete. */
+final class BucketBacklog implements BucketStealing.Backlog {
+  /** The processor time for sending the values of one row. */
+  private static final double COPY_NANOS_PER_ROW = 60;
+
+  /** A stolen task fetches alone what its owner would fetch together with the adjacent buckets. */
+  private static final double REQUEST_NANOS = 100_000;
+
+  private static final long UNMEASURED_TASK_NANOS = 10_000_000;
+
+  private final BucketPass pass;
+  private final int workerCount;
+  private final Supplier<double[]> taskNanosByBucket = Suppliers.memoize(this::sumTaskNanos);
+
+  BucketBacklog(List<StageExecution> stages, int workerCount) {
+    pass = new BucketPass(stages.stream().filter(StageExecution::isRunnable).toList());
+    this.workerCount = workerCount;
+  }
+
+  @Override
+  public boolean hasPendingTask(int bucketIndex) {
+    return pass.hasPendingTask(bucketIndex);
+  }
+
+  @Override
+  public double estimateTaskNanos(int bucketIndex) {
+    return taskNanosByBucket.get()[bucketIndex];
+  }
+
+  /** The stages mostly read the same entries, so the largest input stands for all. */
+  @Override
+  public double estimateCopyNanos(int bucketIndex) {
+    double rowCount = 0;
+    long requestCount = 0;
+    for (StageExecution stage : pass.stages) {
+      if (stage.tasks.getPendingTasks().containsTask(bucketIndex)) {
+        rowCount = Math.max(rowCount, stage.rowsPerBucket);
+        requestCount +=
+            workerCount
+                * stage.plan.reads().stream()
+                    .filter(read -> read.mode() == ShuffleRead.Mode.PARTITIONED)
+                    .count();
+      }
+    }
+    return COPY_NANOS_PER_ROW * rowCount + REQUEST_NANOS * (double) requestCount;
+  }
+
+  private double[] sumTaskNanos() {
+    double[] sums = new double[pass.pendingBuckets.length()];
+    for (StageExecution stage : pass.stages) {
+      double taskNanos = (double) stage.counters.getMeanTaskNanos().orElse(UNMEASURED_TASK_NANOS);
+      var taskIndexes = new BitSet();
+      stage.tasks.getPendingTasks().collectTasks(taskIndexes);
+      taskIndexes.stream().forEach(index -> sums[index] += taskNanos);
+    }
+    return sums;
+  }
+}
