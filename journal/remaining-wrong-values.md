@@ -12,6 +12,7 @@ but then refuses the ordinary one, which the second column names.
 | An expired append of `9b8502f` | A new run id. The tombstone has no run key | [Tombstone](bug-expired-version-1-append-repeats.md) |
 | A dropped fence table | A valid request for the new table. The catalog, not Waybill, applies the delayed request | [Tombstones](bug-dropped-tombstone-admits-a-delayed-rename.md) |
 | A lost run id after a restore | A new run id. Neither the store nor the table has the lost ones, so whatever event lets new ids write again admits them too. That event is now any write; a stricter one would only delay it | [History gaps](bug-idle-backup-repeats-later-runs.md) |
+| A retried rerun after its input files were rewritten | Late data in the rewritten files. Only the rows, which the run did not keep, would separate them | [Reruns](rerun-as-written.md#only-other-rows-begin-a-new-rerun) |
 | A restored `CREATE` of a dropped REST table | The same statement after a failover | [Rejected designs](bug-restore-recreates-dropped-table.md) |
 
 One is narrowed, but not shown to be impossible. `repair` restores a write whose source is gone from its files, now also if it had

@@ -143,7 +143,13 @@ public final class InputContentIds {
       boolean needsFiles =
           submission.getIsWrite() && tables.getLoader().isExternal(entry.get().getName());
       return new InputIdentity(
-          tableId, tableId, "", "", needsFiles ? referencePlan.computeInputDigest(name) : "", "");
+          tableId,
+          tableId,
+          "",
+          "",
+          needsFiles ? referencePlan.computeInputDigest(name) : "",
+          "",
+          "");
     }
     var portable = new PortableDigest();
     // A query is simply computed again on another host.
@@ -151,6 +157,7 @@ public final class InputContentIds {
       portable.addSelections(referencePlan, name);
     }
     String changeMillis = portable.formatChangeMillis();
+    TableVersion version = snapshot.version();
     String selectionId = plan.computeInputDigest(name);
     return new InputIdentity(
         selectionId,
@@ -158,7 +165,8 @@ public final class InputContentIds {
         portable.getId(),
         portable.getObserverId(),
         submission.getIsWrite() ? referencePlan.computeInputDigest(name) : "",
-        referencePlan == plan ? "" : changeMillis.isEmpty() && hasJoin ? "0" : changeMillis);
+        referencePlan == plan ? "" : changeMillis.isEmpty() && hasJoin ? "0" : changeMillis,
+        submission.getIsWrite() && version != null ? Long.toString(version.getSnapshotId()) : "");
   }
 
   /** An external table has the same id whether or not its writer is in the submission. */

@@ -224,19 +224,26 @@ final class InputComparer {
     Catalog catalog = versions.createCatalog(context.state());
     return sources
         .resolveTables(names)
-        .thenApplyAsync(_ -> computeTableIds(names, catalog, sources), context.plannerPool())
+        .thenApplyAsync(_ -> computeTableIds(names, plan, catalog, sources), context.plannerPool())
         .whenCompleteAsync((_, _) -> {}, context.eventLoop())
         .thenApply(tableIds ->
             new InputComparison(versions, superseded, plan, error, tableIds, maintenanceEffects));
   }
 
-  /** Returns whether a write reads another version of a table that Waybill has written. */
+  /** Returns whether a write reads another version of a table. */
   private boolean mayBeMaintained(String name, PlanRecord plan) {
     return committedQueries.getFirst().hasCatalogChange()
-        && context.state().getCatalog().entries().containsKey(name)
+        && (context.state().getCatalog().entries().containsKey(name)
+            || !findSnapshotId(name, plan).isEmpty())
         && !InputIdentity.areEquivalent(
             committedQueries.getFirst().getContentIdsByInputOrDefault(name, ""),
             plan.getContentIdsByInputOrThrow(name));
+  }
+
+  private static String findSnapshotId(String name, @Nullable PlanRecord plan) {
+    return plan == null
+        ? ""
+        : InputIdentity.parseText(plan.getContentIdsByInputOrDefault(name, "")).snapshotId();
   }
 
   private boolean lacksTableId(String name) {
@@ -247,12 +254,12 @@ final class InputComparer {
 
   /** Omits the tables that cannot be read. It may block. */
   private Map<String, String> computeTableIds(
-      List<String> names, Catalog catalog, SourceSnapshots sources) {
+      List<String> names, @Nullable PlanRecord plan, Catalog catalog, SourceSnapshots sources) {
     Map<String, String> tableIds = new HashMap<>();
     for (String name : names) {
       try {
         InputContentIds.findTableId(name, statement.submission, catalog, sources.snapshotSet)
-            .map(tableId -> ignoreMaintenance(catalog.entries().get(name), tableId))
+            .map(tableId -> ignoreMaintenance(findVersion(name, tableId, plan, catalog), tableId))
             .ifPresent(tableId -> tableIds.put(name, translateTableId(name, tableId)));
       } catch (WaybillException e) {
         if (e.getCode().isRetryable()) {
@@ -264,14 +271,29 @@ final class InputComparer {
   }
 
   /**
+   * Returns an entry with the snapshot that has {@code tableId}, also if another engine wrote it.
+   */
+  private static @Nullable CatalogEntry findVersion(
+      String name, String tableId, @Nullable PlanRecord plan, Catalog catalog) {
+    CatalogEntry.Builder entry =
+        catalog.entries().getOrDefault(name, CatalogEntry.getDefaultInstance()).toBuilder()
+            .setName(name);
+    String snapshotId = findSnapshotId(name, plan);
+    if (!snapshotId.isEmpty()) {
+      entry.getStateBuilder().setSnapshotId(Long.parseLong(snapshotId));
+    } else if (!tableId.equals(
+        InputContentIds.computeVersionId(entry.build(), entry.getState().getSnapshotId()))) {
+      return null;
+    }
+    return entry.build();
+  }
+
+  /**
    * Returns the id of the version that a write read if {@code entry} still has its rows, and
    * otherwise {@code tableId}.
    */
   private String ignoreMaintenance(@Nullable CatalogEntry entry, String tableId) {
-    if (entry == null
-        || !committedQueries.getFirst().hasCatalogChange()
-        || !tableId.equals(
-            InputContentIds.computeVersionId(entry, entry.getState().getSnapshotId()))) {
+    if (entry == null || !committedQueries.getFirst().hasCatalogChange()) {
       return tableId;
     }
     InputIdentity earlier =
@@ -287,6 +309,7 @@ final class InputComparer {
                 entry,
                 snapshotId ->
                     lacksVersion
+                        || earlier.snapshotId().equals(Long.toString(snapshotId))
                         || earlier.hasTableId(InputContentIds.computeVersionId(entry, snapshotId)));
     if (effect == Effect.OTHER_ROWS || earlier.hasTableId(tableId)) {
       return tableId;

@@ -13,6 +13,7 @@ package dev.waybill.coordinator.state;
  *     optimizer skips besides
  * @param changeMillis if the optimizer may skip some of those files, their latest change time. It
  *     is 0 for the input of a join whose files have none
+ * @param snapshotId the version of a table with a history, since format version 6
  */
 public record InputIdentity(
     String selectionId,
@@ -20,18 +21,21 @@ public record InputIdentity(
     String portableId,
     String observerId,
     String filteredId,
-    String changeMillis) {
+    String changeMillis,
+    String snapshotId) {
   public static InputIdentity parseText(String text) {
-    String[] parts = (text + "/////").split("/", -1);
-    return new InputIdentity(parts[0], parts[1], parts[2], parts[3], parts[4], parts[5]);
+    String[] parts = (text + "//////").split("/", -1);
+    return new InputIdentity(parts[0], parts[1], parts[2], parts[3], parts[4], parts[5], parts[6]);
   }
 
   public String formatText() {
-    return String.join("/", selectionId, tableId, portableId, observerId, filteredId, changeMillis);
+    return String.join(
+        "/", selectionId, tableId, portableId, observerId, filteredId, changeMillis, snapshotId);
   }
 
   public InputIdentity withSelectionId(String id) {
-    return new InputIdentity(id, tableId, portableId, observerId, filteredId, changeMillis);
+    return new InputIdentity(
+        id, tableId, portableId, observerId, filteredId, changeMillis, snapshotId);
   }
 
   public boolean coversWholeTable() {

@@ -1,5 +1,6 @@
 package dev.waybill.testing.write;
 
+import static dev.waybill.testing.TestRuns.describeOutcomes;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.waybill.coordinator.QueryService;
@@ -48,6 +49,21 @@ class ForeignTableRepetitionTest extends WriteFixture {
 
     assertThat(runNight(1, script)).startsWith("a#1 TABLE_ALREADY_EXISTS");
     assertThat(runSql("FROM lake.db.s")).isEqualTo("[[100]]");
+  }
+
+  @Test
+  void appendsOnceAfterAnotherEngineCompactsItsInput() {
+    runOnOtherCluster(
+        "a: CREATE TABLE lake.db.s AS SELECT 1 AS v; INSERT INTO lake.db.s VALUES (2)");
+    runSql("CREATE TABLE t (v INTEGER)");
+    String append = "a: INSERT INTO t FROM lake.db.s";
+    runNight(1, List.of("a"), append);
+
+    runOnOtherCluster("b: OPTIMIZE lake.db.s");
+    assertThat(describeOutcomes(runNight(1, List.of("a"), append))).containsExactly("a reused");
+    runOnOtherCluster("c: INSERT INTO lake.db.s VALUES (3); OPTIMIZE lake.db.s");
+    assertThat(describeOutcomes(runNight(1, List.of("a"), append))).containsExactly("a executed");
+    assertThat(runSql("FROM t ORDER BY v")).isEqualTo("[[1], [1], [2], [2], [3]]");
   }
 
   @Test
