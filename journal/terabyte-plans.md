@@ -57,3 +57,15 @@ The first version appended the dependent column although the plan already had it
 A partial aggregate bypassed itself below 25% of absorbed rows, or 50% with a table beyond the cache. Those are the break-even points of [one host](partial-aggregation.md).
 At 1 TB a shuffled row of 10 bytes cost about 250 ns including the network, so the last aggregate of a stage now keeps its table from 6% and 15%. Workers
 do not know the number of hosts, so the coordinator resolves `shuffle.remote` for them. That setting also runs the plans of a cluster on one host.
+
+## Distinct counts from scans
+
+| Option | Decision |
+|---|---|
+| A sketch per file and column in the file index | Rejected: 550,000 files at 40 TB, and filtered scans do not decode every key |
+| A separate scan of the uncertain columns | Rejected: the events' three keys are a third of the lake |
+| Count the keys of one bucket | Exact enough and free, but only for the key of a layout |
+| **The scans that fill buckets return a HyperLogLog of 512 bytes per integer and text column** | Built. They read whole file groups, and their output summary was unused, so no message changes. A union is idempotent, so repeated waves need no bookkeeping |
+
+The store keeps the counts, not the sketches, because deleted files cannot be subtracted. A table that no run fills completely keeps its sample, and so does the
+first night. Frequent values still come from 4,096 sampled rows, which finds those above about 0.2%.

@@ -18,6 +18,7 @@ import dev.waybill.execution.LazyBatch;
 import dev.waybill.execution.OperatorProfile;
 import dev.waybill.execution.TaskContext;
 import dev.waybill.execution.filter.ScanSource;
+import dev.waybill.execution.hash.KeySketcher;
 import dev.waybill.execution.python.PythonTask;
 import dev.waybill.execution.task.TaskExecutor;
 import dev.waybill.plan.expression.Column;
@@ -64,6 +65,10 @@ final class TaskAttempt implements TaskContext {
   private final SpillFiles spillFiles;
   private final TaskTimer timer;
   private final OutputSummary outputSummary;
+
+  /** Replaces {@link #outputSummary} in the scans that fill buckets. */
+  private final @Nullable KeySketcher keySketcher;
+
   private final @Nullable OperatorProfile profile;
   private final ReadCounters readCounters = new ReadCounters();
   private final ResourceStack resources = new ResourceStack();
@@ -90,6 +95,10 @@ final class TaskAttempt implements TaskContext {
     outputSummary =
         new OutputSummary(
             Column.getTypes(plan.root().outputs()), plan.output().partitionCount() == 1);
+    keySketcher =
+        plan.output() instanceof StageOutput.Buckets
+            ? new KeySketcher(Column.getTypes(plan.root().outputs()))
+            : null;
     profile =
         getSettings().get(QuerySettings.QUERY_PROFILE) ? new OperatorProfile(plan.root()) : null;
     this.memoryPool = environment.memoryPool().createTaskPool();
@@ -137,7 +146,10 @@ final class TaskAttempt implements TaskContext {
                   () -> isCanceled, () -> produceOutput(stage.getContext().stage())));
       return collectCounters(
           outputBytes,
-          ByteString.copyFrom(outputSummary.encodeSummary(outputRowCount)),
+          ByteString.copyFrom(
+              keySketcher == null
+                  ? outputSummary.encodeSummary(outputRowCount)
+                  : keySketcher.encodeSketches()),
           profile == null ? List.of() : profile.getCounters());
     } catch (RuntimeException | Error e) {
       return isPreempted ? new TaskOutcome.Preempted() : classifyFailure(WaybillException.from(e));
@@ -187,7 +199,11 @@ final class TaskAttempt implements TaskContext {
     if (shuffleWriter == null) {
       shuffleWriter = resources.addResource(stage.getShuffleOutputs().createWriter());
     }
-    outputSummary.addBatch(batch);
+    if (keySketcher == null) {
+      outputSummary.addBatch(batch);
+    } else {
+      keySketcher.addBatch(batch);
+    }
     shuffleWriter.writeBatch(batch, partitionIndexes);
     outputRowCount += batch.rowCount();
   }

@@ -1,6 +1,7 @@
 package dev.waybill.coordinator.planning;
 
 import com.google.protobuf.ByteString;
+import dev.waybill.common.encoding.ColumnSketches;
 import dev.waybill.common.encoding.OutputSummary;
 import dev.waybill.common.encoding.ValueSummary;
 import dev.waybill.common.error.ErrorCode;
@@ -105,7 +106,9 @@ public record PlannedStage(
     return left.equals(right)
         ? left
         : ByteString.copyFrom(
-            OutputSummary.mergeSummaries(left.toByteArray(), right.toByteArray()));
+            stage.output() instanceof StageOutput.Buckets
+                ? ColumnSketches.mergeSketches(left.toByteArray(), right.toByteArray())
+                : OutputSummary.mergeSummaries(left.toByteArray(), right.toByteArray()));
   }
 
   /**

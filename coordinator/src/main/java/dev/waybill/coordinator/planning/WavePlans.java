@@ -1,7 +1,9 @@
 package dev.waybill.coordinator.planning;
 
 import com.google.common.primitives.Doubles;
+import com.google.protobuf.ByteString;
 import dev.waybill.common.setting.QuerySettings;
+import dev.waybill.common.type.Field;
 import dev.waybill.plan.bucket.BucketLayout;
 import dev.waybill.plan.bucket.BucketRange;
 import dev.waybill.plan.bucket.FileGroup;
@@ -69,6 +71,23 @@ public final class WavePlans {
         new QuerySettings(
             Map.of(QuerySettings.REUSE_STORE_BUCKETS.key(), Boolean.toString(isStored))),
         1);
+  }
+
+  /** Passes the {@code sketches} of the first stage of a fill plan to the table's statistics. */
+  public static void addSketches(ExecutablePlan plan, ByteString sketches) {
+    if (plan.stages().getFirst().stage().output() instanceof StageOutput.Buckets(var target)
+        && target.countBuckets() == target.layout().bucketCount()) {
+      plan.tables()
+          .values()
+          .forEach(table ->
+              table
+                  .snapshot()
+                  .statistics()
+                  .addSketches(
+                      target.layout().columns().stream().map(Field::name).toList(),
+                      FileGroup.collectFileIndexes(target.groups()),
+                      sketches.toByteArray()));
+    }
   }
 
   /** Returns the ids of all file groups of the table that {@code plan} scans. */

@@ -1,5 +1,6 @@
 package dev.waybill.function.aggregate;
 
+import dev.waybill.common.math.DistinctSketch;
 import dev.waybill.common.math.Hashes;
 import dev.waybill.common.type.Type;
 import dev.waybill.common.vector.BytesVectorBuilder;
@@ -16,7 +17,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Keeps one {@link DistinctSketch} per group. */
 final class ApproximateDistinctAccumulator extends ArrayAccumulator {
-  private static final DistinctSketch EMPTY_SKETCH = new DistinctSketch();
+  private static final int REGISTER_COUNT = 4096;
+  private static final DistinctSketch EMPTY_SKETCH = new DistinctSketch(REGISTER_COUNT);
 
   private final ValueOrder order;
   private final BytesVectorBuilder stateOutput = new BytesVectorBuilder();
@@ -125,7 +127,7 @@ final class ApproximateDistinctAccumulator extends ArrayAccumulator {
   private DistinctSketch getWritableSketch(int groupId) {
     DistinctSketch sketch = sketches[groupId];
     if (sketch == null) {
-      sketch = new DistinctSketch();
+      sketch = new DistinctSketch(REGISTER_COUNT);
       sketches[groupId] = sketch;
       sketchBytes += sketch.getRetainedBytes();
     }

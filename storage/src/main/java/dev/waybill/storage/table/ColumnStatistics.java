@@ -34,4 +34,16 @@ public record ColumnStatistics(
       long storedBytes) {
     this(distinctCount, nullFraction, minimum, maximum, averageLength, storedBytes, 0, 1);
   }
+
+  ColumnStatistics withMeasuredDistinctCount(double count) {
+    return new ColumnStatistics(
+        count,
+        nullFraction,
+        minimum,
+        maximum,
+        averageLength,
+        storedBytes,
+        topValueFraction,
+        /* distinctCountErrorFactor= */ 1);
+  }
 }

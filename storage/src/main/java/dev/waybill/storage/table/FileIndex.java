@@ -307,6 +307,7 @@ public final class FileIndex {
   private void sweepObjects(IndexStore indexStore, String tableUri) {
     Set<String> usedNames = new HashSet<>(segments.listLoadedIds(tableUri));
     usedNames.add(LATEST_SNAPSHOT_NAME);
+    usedNames.add(ScannedDistinctCounts.OBJECT_NAME);
     indexStore.sweepObjects(tableUri, usedNames, Instant.now());
   }
 }

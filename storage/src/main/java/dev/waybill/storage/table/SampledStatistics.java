@@ -12,6 +12,7 @@ import dev.waybill.common.vector.Vector;
 import dev.waybill.storage.store.BackgroundReads;
 import dev.waybill.storage.store.BackgroundThreads;
 import dev.waybill.storage.store.WeightedCache;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.Iterator;
@@ -19,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalDouble;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -36,7 +38,8 @@ import org.slf4j.LoggerFactory;
  * Statistics from a sample of evenly spaced files, with the ranges that the file index knows.
  *
  * <p>A worker samples a column at its first use, and the store keeps the result. Later snapshots
- * use the same sample while most of its files are unchanged and the row count is nearly the same.
+ * use the same sample while most of its files are unchanged and the row count is nearly the same. A
+ * scan of all files corrects its distinct counts.
  */
 final class SampledStatistics implements TableStatistics {
   private static final Logger LOGGER = LoggerFactory.getLogger(SampledStatistics.class);
@@ -44,6 +47,9 @@ final class SampledStatistics implements TableStatistics {
 
   /** Part of the name of a stored sample, so that the estimates of earlier builds are not used. */
   private static final int ESTIMATOR_VERSION = 3;
+
+  /** A sample that is this close to a sketch is often exact, as for a unique or a small column. */
+  private static final double MAX_SKETCH_ERROR = 0.15;
 
   private static final int MAX_FILE_COUNT = 16;
   private static final double MAX_ROW_COUNT_CHANGE = 0.02;
@@ -72,6 +78,7 @@ final class SampledStatistics implements TableStatistics {
   private final TableSchema schema;
   private final FileList files;
   private final IndexServices services;
+  private final ScannedDistinctCounts scannedCounts;
   private final Map<String, CompletableFuture<LoadedColumn>> samples =
       new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
   private final Object sampleFilesLock = new Object();
@@ -84,6 +91,7 @@ final class SampledStatistics implements TableStatistics {
     this.files = files;
     this.services =
         files.getSizeBytes() < MIN_DELEGATED_BYTES ? IndexServices.IN_PROCESS : services;
+    scannedCounts = new ScannedDistinctCounts(tableUri, files, this.services);
   }
 
   @Override
@@ -108,7 +116,21 @@ final class SampledStatistics implements TableStatistics {
 
   @Override
   public ColumnStatistics getColumnStatistics(String columnName) {
-    return BackgroundReads.awaitResult(startSample(columnName)).statistics();
+    ColumnStatistics sampled = BackgroundReads.awaitResult(startSample(columnName)).statistics();
+    OptionalDouble scanned = scannedCounts.findCount(getField(columnName).name());
+    return scanned.isEmpty()
+        ? sampled
+        : sampled.withMeasuredDistinctCount(
+            Math.abs(sampled.distinctCount() / scanned.getAsDouble() - 1) <= MAX_SKETCH_ERROR
+                ? sampled.distinctCount()
+                : scanned.getAsDouble());
+  }
+
+  @Override
+  public void addSketches(List<String> columnNames, BitSet fileIndexes, byte[] sketches) {
+    if (files.getRowCount() > ColumnSampler.TARGET_ROW_COUNT) {
+      scannedCounts.addSketches(columnNames, fileIndexes, sketches);
+    }
   }
 
   @Override
@@ -137,6 +159,7 @@ final class SampledStatistics implements TableStatistics {
                 .count();
     loadPermits.acquireUninterruptibly(textColumnCount);
     try {
+      scannedCounts.loadCounts();
       Map<Field, ColumnSample> loaded = loadSamples(fields);
       Map<Field, LoadedColumn> columns = new HashMap<>();
       for (Field field : fields) {

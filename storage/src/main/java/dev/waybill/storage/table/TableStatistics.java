@@ -1,6 +1,7 @@
 package dev.waybill.storage.table;
 
 import dev.waybill.common.vector.Batch;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
@@ -15,6 +16,12 @@ public interface TableStatistics {
 
   /** Starts to sample {@code columnNames} together, without blocking. */
   default void prefetchColumns(Collection<String> columnNames) {}
+
+  /**
+   * Adds the encoded {@code ColumnSketches} of {@code columnNames} in the files {@code
+   * fileIndexes}, without blocking.
+   */
+  default void addSketches(List<String> columnNames, BitSet fileIndexes, byte[] sketches) {}
 
   /**
    * Returns at most {@link Batch#MAX_ROW_COUNT} rows from all over the table, the same ones on

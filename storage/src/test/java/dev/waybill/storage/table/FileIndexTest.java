@@ -4,6 +4,8 @@ import static dev.waybill.storage.ScanFixture.encodeColumn;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.waybill.common.encoding.ColumnSketches;
+import dev.waybill.common.math.Hashes;
 import dev.waybill.common.type.Type;
 import dev.waybill.storage.DuckDbFixture;
 import dev.waybill.storage.ScanFixture;
@@ -16,6 +18,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -25,6 +28,7 @@ import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -137,6 +141,43 @@ class FileIndexTest {
     List<Boolean> isWithinRange = new ArrayList<>();
     files.visitBounds(4, (bounds, _) -> isWithinRange.add(bounds.isWithin(0L, 160L)));
     assertThat(isWithinRange).containsExactly(true, false, true, false);
+  }
+
+  @Test
+  void keepsTheDistinctCountOfAScanOfAllFilesUntilTheTableChangesSubstantially()
+      throws IOException {
+    DuckDbFixture.writeFile(
+        root.resolve("data/t/a"), "SELECT i % 10 AS v, hash(i) AS padding FROM range(200000) t(i)");
+    Files.copy(root.resolve("data/t/a"), root.resolve("data/t/b"));
+    Supplier<TableStatistics> restart =
+        () ->
+            getTable(
+                    new FileCatalog(
+                        List.of(root + "/data"),
+                        new FileIndex(
+                            getStore(), "build", MetadataReader.NO_WORKERS, Runnable::run)))
+                .statistics();
+    TableStatistics statistics = restart.get();
+
+    // The sketches contradict the sample, and overlap.
+    addSketch(statistics, 0, 0, 60_000);
+    assertThat(statistics.getColumnStatistics("v").distinctCount()).isEqualTo(10);
+    addSketch(statistics, 1, 40_000, 100_000);
+    assertThat(statistics.getColumnStatistics("v").distinctCount()).isBetween(85_000.0, 115_000.0);
+
+    writeFile("c", 1L);
+    assertThat(restart.get().getColumnStatistics("v").distinctCount())
+        .isBetween(85_000.0, 115_000.0);
+    Files.copy(root.resolve("data/t/a"), root.resolve("data/t/d"));
+    assertThat(restart.get().getColumnStatistics("v").distinctCount()).isEqualTo(10);
+  }
+
+  private static void addSketch(TableStatistics statistics, int fileIndex, int start, int end) {
+    var sketches = new ColumnSketches();
+    sketches.addHashes(
+        0, LongStream.range(start, end).map(Hashes::hashLong).toArray(), end - start);
+    statistics.addSketches(
+        List.of("v"), BitSet.valueOf(new long[] {1L << fileIndex}), sketches.encodeSketches());
   }
 
   @Test

@@ -157,6 +157,10 @@ final class Wave {
   void stop(@Nullable QueryExecution reporter) {
     isStopped = true;
     if (execution != null) {
+      StageExecution scan = execution.findStage(execution.getPlan().stages().getFirst().getId());
+      if (source == Source.TABLE && scan != null && execution.findCompleteLastStage() != null) {
+        WavePlans.addSketches(execution.getPlan(), scan.getOutputSummary());
+      }
       execution.stop();
       if (reporter != null) {
         reporter.addFillSummaries(execution.createSummaries());

@@ -1,29 +1,33 @@
-package dev.waybill.function.aggregate;
+package dev.waybill.common.math;
 
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Estimates the number of distinct 64-bit hashes. Up to {@link #MAX_EXACT_COUNT} hashes are stored,
- * and more are summarized in HyperLogLog registers. The estimate depends only on the set of hashes.
+ * Estimates the number of distinct 64-bit hashes. A few hashes are stored, and more are summarized
+ * in HyperLogLog registers. The estimate depends only on the set of hashes.
  */
-final class DistinctSketch {
-  private static final int INDEX_BITS = 12;
-  private static final int REGISTER_COUNT = 1 << INDEX_BITS;
-  private static final int MAX_EXACT_COUNT = 128;
+public final class DistinctSketch {
+  private static final int REGISTERS_PER_HASH = 32;
   private static final int OVERHEAD_BYTES = 40;
+
+  private final int registerCount;
 
   private long[] hashes = new long[2];
   private int hashCount;
   private byte @Nullable [] registers;
 
-  long getRetainedBytes() {
-    return OVERHEAD_BYTES
-        + (registers == null ? (long) Long.BYTES * hashes.length : REGISTER_COUNT);
+  /** The standard error is 1.04 divided by the root of {@code registerCount}, a power of two. */
+  public DistinctSketch(int registerCount) {
+    this.registerCount = registerCount;
   }
 
-  void addHash(long hash) {
+  public long getRetainedBytes() {
+    return OVERHEAD_BYTES + (registers == null ? (long) Long.BYTES * hashes.length : registerCount);
+  }
+
+  public void addHash(long hash) {
     if (registers != null) {
       updateRegister(registers, hash);
       return;
@@ -32,7 +36,7 @@ final class DistinctSketch {
     if (insertionIndex < 0) {
       return;
     }
-    if (hashCount == MAX_EXACT_COUNT) {
+    if (hashCount == registerCount / REGISTERS_PER_HASH) {
       updateRegister(convertToRegisters(), hash);
       return;
     }
@@ -46,7 +50,7 @@ final class DistinctSketch {
   }
 
   /** Returns the registers, or the hashes, which always occupy fewer bytes. */
-  byte[] toBytes() {
+  public byte[] toBytes() {
     if (registers != null) {
       return registers;
     }
@@ -56,10 +60,10 @@ final class DistinctSketch {
   }
 
   /** Merges the sketch that {@link #toBytes} wrote to {@code buffer}. */
-  void addSerialized(ByteBuffer buffer) {
-    if (buffer.remaining() == REGISTER_COUNT) {
+  public void addSerialized(ByteBuffer buffer) {
+    if (buffer.remaining() == registerCount) {
       byte[] target = convertToRegisters();
-      for (int index = 0; index < REGISTER_COUNT; index++) {
+      for (int index = 0; index < registerCount; index++) {
         target[index] = (byte) Math.max(target[index], buffer.get());
       }
     }
@@ -68,7 +72,7 @@ final class DistinctSketch {
     }
   }
 
-  long estimateCount() {
+  public long estimateCount() {
     if (registers == null) {
       return hashCount;
     }
@@ -79,15 +83,15 @@ final class DistinctSketch {
       zeroCount += register == 0 ? 1 : 0;
     }
     // The harmonic mean overestimates small sets, for which linear counting is accurate.
-    double linearEstimate = REGISTER_COUNT * StrictMath.log((double) REGISTER_COUNT / zeroCount);
+    double linearEstimate = registerCount * StrictMath.log((double) registerCount / zeroCount);
     double harmonicEstimate =
-        (double) REGISTER_COUNT * REGISTER_COUNT / (2 * StrictMath.log(2) * inverseSum);
-    return Math.round(linearEstimate <= 3.0 * REGISTER_COUNT ? linearEstimate : harmonicEstimate);
+        (double) registerCount * registerCount / (2 * StrictMath.log(2) * inverseSum);
+    return Math.round(linearEstimate <= 3.0 * registerCount ? linearEstimate : harmonicEstimate);
   }
 
   private byte[] convertToRegisters() {
     if (registers == null) {
-      registers = new byte[REGISTER_COUNT];
+      registers = new byte[registerCount];
       for (int index = 0; index < hashCount; index++) {
         updateRegister(registers, hashes[index]);
       }
@@ -96,9 +100,9 @@ final class DistinctSketch {
     return registers;
   }
 
-  private static void updateRegister(byte[] registers, long hash) {
-    int index = (int) hash & (REGISTER_COUNT - 1);
-    int rank = Long.numberOfLeadingZeros(hash | (REGISTER_COUNT - 1)) + 1;
+  private void updateRegister(byte[] registers, long hash) {
+    int index = (int) hash & (registerCount - 1);
+    int rank = Long.numberOfLeadingZeros(hash | (registerCount - 1)) + 1;
     registers[index] = (byte) Math.max(registers[index], rank);
   }
 }
