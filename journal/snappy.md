@@ -50,3 +50,15 @@ With eight copies of the comparison running at once on an 8-core host (means of 
 processes), the final decoder took 6.0 to 9.3 ns per numeric value, snappy-java 12.4 to 19.7 ns and
 the bare tag chain 4.2 to 6.3 ns. In three nightly batches at scale 8 on that host, Snappy was 16% of
 the workers' samples and the whole storage module 25%.
+
+## TPC-H
+
+With reuse off, Snappy is half of the workers' time on TPC-H at scale 8. Medians of 31 alternating passes over one page, in ns per value, on a Xeon with all hardware threads busy:
+
+| Change | Column | Without | With | Kept |
+|---|---|---|---|---|
+| A branch-free loop for keys with duplicates, whose copies repeat the previous word | `l_orderkey` | 8.3 | 3.8 | Yes |
+| A loop for pairs of exactly one word, with one store and fewer checks | `l_extendedprice`, `l_partkey`, `l_suppkey` | 6.6, 6.6, 7.7 | 6.3, 6.5, 8.0 | No |
+
+I expected the second to halve the time. But following the tags alone takes 4.2 ns there, and the whole loop 5.8. Two interleaved chains take 2.7, and executing recorded
+elements 2.9, so separating the two gains nothing while both hardware threads of a core are busy. Scalar code has no more to give.

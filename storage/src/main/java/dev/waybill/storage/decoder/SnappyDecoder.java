@@ -115,6 +115,9 @@ final class SnappyDecoder {
       int limit = Math.min(inputEnd - INPUT_MARGIN, inputPosition + MIXED_SEGMENT_BYTES);
       if (creditBytes >= 0) {
         int start = inputPosition;
+        if (hasLongCopies) {
+          decodeRepeatedWords(input, limit, output);
+        }
         decodeCopies(input, limit, output);
         decodeLiteralCopyPairs(input, limit, output);
         decodeElement(input, output);
@@ -160,6 +163,42 @@ final class SnappyDecoder {
       putLong(output, target + Long.BYTES, getLong(output, match + Long.BYTES));
       target += length;
       source += literalLengthMinusOne + 3 + (copyBits & 3);
+    }
+    inputPosition = source;
+    outputPosition = target;
+  }
+
+  /**
+   * Decodes sorted 64-bit keys with duplicates: copies, after a short literal or not, that either
+   * end within a word or repeat the preceding word.
+   */
+  private void decodeRepeatedWords(byte[] input, int limit, byte[] output) {
+    int source = inputPosition;
+    int target = outputPosition;
+    while (source < limit) {
+      long word = getLong(input, source);
+      // All ones for a literal of at most 4 bytes, which leaves the whole copy in the word.
+      int literalMask = (((int) word & 0xF3) - 1) >> 31;
+      int literalSize = ((((int) word & 0xC) >>> 2) + 2) & literalMask;
+      int copyBits = (int) (word >>> (Byte.SIZE * literalSize));
+      int copyTag = copyBits & 0xFF;
+      int offset = OFFSET_HIGH_BITS[copyTag] | ((copyBits >>> 8) & OFFSET_MASKS[copyTag]);
+      int literalLength = literalSize + literalMask;
+      int length = literalLength + COPY_LENGTHS[copyTag];
+      int isRepetition = ((offset ^ Long.BYTES) - 1) >>> 31;
+      if (length > Long.BYTES << (3 * isRepetition) || offset < Long.BYTES || offset > target) {
+        break;
+      }
+      long literal = word >>> 8;
+      long value =
+          literal
+              ^ ((literal ^ getLong(output, target - offset))
+                  & (-1L << (Byte.SIZE * literalLength)));
+      for (int position = 0; position < MAX_COPY_LENGTH; position += Long.BYTES) {
+        putLong(output, target + position, value);
+      }
+      target += length;
+      source += literalSize + 1 + (copyBits & 3);
     }
     inputPosition = source;
     outputPosition = target;

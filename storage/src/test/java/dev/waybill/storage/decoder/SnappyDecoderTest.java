@@ -54,6 +54,31 @@ class SnappyDecoderTest {
     }
   }
 
+  @Test
+  void decodesSortedKeysWithDuplicates() {
+    var random = new Random(1);
+    SnappyCompressor compressor = SnappyCompressor.create();
+    for (int iteration = 0; iteration < 200; iteration++) {
+      var values = new ByteOutput();
+      values.writeBytes(new byte[7], 0, random.nextInt(8));
+      int maxDuplicateCount = random.nextInt(4, 20);
+      long maxStep = 1L << random.nextInt(1, 40);
+      for (long key = random.nextInt();
+          values.getSize() < 70_000;
+          key += random.nextLong(maxStep)) {
+        for (int count = random.nextInt(maxDuplicateCount); count >= 0; count--) {
+          values.writeLong(key);
+        }
+      }
+      byte[] block = new byte[compressor.maxCompressedLength(values.getSize())];
+      int blockSize =
+          compressor.compress(values.getArray(), 0, values.getSize(), block, 0, block.length);
+
+      assertThat(decompress(Arrays.copyOf(block, blockSize), values.getSize()))
+          .isEqualTo(values.toByteArray());
+    }
+  }
+
   private static byte[] decompress(byte[] block, int size) {
     byte[] input = new byte[block.length + PageBuffer.PADDING_BYTES];
     byte[] output = new byte[size + PageBuffer.PADDING_BYTES];
