@@ -12,14 +12,14 @@ import java.util.Arrays;
  * verifies the whole batch against the store. False matches, which are rare, are probed again with
  * key comparisons.
  *
- * <p>A mispredicted branch costs more than a whole lookup, so a batch probes in rounds of short
- * loops without branches, whose cache misses overlap (journal/key-table.md).
+ * <p>A mispredicted branch costs more than a whole lookup, so a search probes in rounds of short
+ * loops without branches, whose cache misses overlap. An insertion is one loop (journal/key-table.md).
  */
 final class HashIndex implements KeyIndex {
   private static final int MIN_SLOT_COUNT = 16;
 
   /** An index with more slots leaves the cache, so it accepts more collisions to be smaller. */
-  private static final int MAX_SPARSE_SLOT_COUNT = 1 << 16;
+  private static final int MAX_SPARSE_SLOT_COUNT = 1 << 18;
 
   private static final int SPARSE_SLOTS_PER_KEY = 4;
   private static final int DENSE_SLOTS_PER_KEY = 2;
@@ -29,11 +29,19 @@ final class HashIndex implements KeyIndex {
 
   private static final int REBUILD_BATCH_SIZE = 512;
 
+/** In a larger index, a loop that only loads the slots first overlaps more cache misses. */
+private static final int MIN_PREFETCHED_SLOT_COUNT = 1 << 17;
+
+private static final int MIN_ROWS_PER_RARE_KEY = 4;
+
   private final KeyStore store;
   private int[] slots = new int[0];
 
   /** The most slots that any batch has required since the last reset. */
   private int requiredSlotCount;
+
+/** Whether most rows of the last batch had a key, which a vectorized first probe finds faster. */
+private boolean areNewKeysRare;
 
   /** Indexes the keys of {@code store}. */
   HashIndex(KeyStore store) {
@@ -45,10 +53,18 @@ final class HashIndex implements KeyIndex {
   public int addKeys(WordBatch batch, int rowCount, int[] ids) {
     reserveSlots(rowCount);
     int keyCount = store.getKeyCount();
-    loadFirstIds(batch, rowCount, ids);
-    int absentCount = batch.selectAbsentRows(ids, rowCount);
-    claimSlots(batch, absentCount);
-    int newCount = assignIds(batch, absentCount, ids);
+    int[] rows = Selections.getAllRows();
+int claimingCount = rowCount;
+if (areNewKeysRare) {
+loadFirstIds(batch, rowCount, ids);
+claimingCount = batch.selectAbsentRows(ids, rowCount);
+rows = batch.selectedRows;
+} else {
+batch.computeHashes(store.getWordCount(), rowCount);
+if (slots.length >= MIN_PREFETCHED_SLOT_COUNT) { loadSlots(slots, batch.hashes, rowCount, ids); }
+}
+int newCount = claimSlots(slots, batch.hashes, rows, claimingCount, keyCount, ids, batch.selectedRows);
+areNewKeysRare = newCount < rowCount / MIN_ROWS_PER_RARE_KEY;
     store.appendRows(batch, batch.selectedRows, 0, newCount);
     if (newCount < rowCount && !verifyIds(batch, rowCount, ids)) {
       // Ids follow the row order, so a new key with a false match requires repeating the batch.
@@ -164,54 +180,31 @@ final class HashIndex implements KeyIndex {
   }
 
   /**
-   * Finds or claims a slot for the tag of each selected row, in rounds of one probe per row. The
-   * slot that {@code selectedRows[i]} claims gets the provisional id {@code keyCount + i}. Leaves
-   * each row's slot in the low bits of {@code selectedHashes}, and its id in {@code selectedIds}.
-   */
-  private void claimSlots(WordBatch batch, int selectedCount) {
-    int[] hashes = batch.selectedHashes;
-    int[] ids = batch.selectedIds;
-    int[] pendingIndexes = batch.scratchIndexes;
-    int keyCount = store.getKeyCount();
-    Selections.gatherInts(batch.hashes, batch.selectedRows, selectedCount, hashes);
-    claimFirstSlots(slots, hashes, selectedCount, keyCount, ids);
-    compareTags(hashes, slots.length - 1, selectedCount, ids, pendingIndexes);
-    int pendingCount = Selections.selectFlaggedRows(pendingIndexes, selectedCount);
-    while (pendingCount > 0) {
-      claimNextSlots(batch, pendingCount);
-      pendingCount = retainCollisions(ids, pendingIndexes, pendingCount);
-    }
-  }
+ * Finds or claims a slot for the tag of each of {@code rows[0, count)}, and sets its id. Writes the rows that claimed one to {@code newRows}, which may be {@code rows}, and returns their count. Only a collision takes a branch.
+ */
+private static int claimSlots(int[] slots, int[] hashes, int[] rows, int count, int firstId, int[] ids, int[] newRows) {
+int mask = slots.length - 1;
+int newCount = 0;
+for (int index = 0; index < count; index++) {
+int row = rows[index];
+int hash = hashes[row];
+int slot = hash & mask;
+int entry = slots[slot];
+while (((entry ^ hash) & ~mask & (entry >> 31)) != 0) {
+slot = (slot + 1) & mask;
+entry = slots[slot];
+}
+int emptyMask = ~entry >> 31;
+entry |= ((hash & ~mask) | (firstId + newCount)) & emptyMask;
+slots[slot] = entry;
+ids[row] = entry & mask;
+newRows[newCount] = row;
+newCount -= emptyMask;
+}
+return newCount;
+}
 
-  private static void claimFirstSlots(
-      int[] slots, int[] hashes, int count, int firstId, int[] entries) {
-    for (int index = 0; index < count; index++) {
-      entries[index] = claimSlot(slots, hashes[index], firstId + index);
-    }
-  }
-
-  private void claimNextSlots(WordBatch batch, int pendingCount) {
-    int[] hashes = batch.selectedHashes;
-    int mask = slots.length - 1;
-    int keyCount = store.getKeyCount();
-    for (int position = 0; position < pendingCount; position++) {
-      int index = batch.scratchIndexes[position];
-      int tag = hashes[index] & ~mask;
-      int hash = tag | ((hashes[index] + 1) & mask);
-      hashes[index] = hash;
-      batch.selectedIds[index] = claimSlot(slots, hash, keyCount + index) ^ tag;
-    }
-  }
-
-  /** Stores {@code id} in the slot of {@code hash} if it is empty, and returns its entry. */
-  private static int claimSlot(int[] slots, int hash, int id) {
-    int entry = slots[hash & (slots.length - 1)];
-    entry |= ((hash & -slots.length) | id) & (~entry >> 31);
-    slots[hash & (slots.length - 1)] = entry;
-    return entry;
-  }
-
-  /** Keeps the {@code indexes} whose id has bits of another tag, and returns their count. */
+/** Keeps the {@code indexes} whose id has bits of another tag, and returns their count. */
   private int retainCollisions(int[] ids, int[] indexes, int count) {
     int mask = slots.length - 1;
     int retainedCount = 0;
@@ -221,62 +214,6 @@ final class HashIndex implements KeyIndex {
       retainedCount += (mask - ids[index]) >>> 31;
     }
     return retainedCount;
-  }
-
-  /**
-   * Replaces the provisional ids by consecutive ones, and writes the ids of the selected rows.
-   * Keeps the rows that claimed a slot selected, and returns their count.
-   */
-  private int assignIds(WordBatch batch, int selectedCount, int[] ids) {
-    int[] rows = batch.selectedRows;
-    int[] selectedIds = batch.selectedIds;
-    int[] newIndexes = batch.scratchIndexes;
-    int keyCount = store.getKeyCount();
-    int newCount = flagClaims(selectedIds, selectedCount, keyCount, newIndexes);
-    if (newCount == selectedCount) {
-      for (int index = 0; index < selectedCount; index++) {
-        ids[rows[index]] = keyCount + index;
-      }
-      return newCount;
-    }
-    Selections.selectFlaggedRows(newIndexes, selectedCount);
-    renumberClaims(batch, newCount);
-    resolveIds(batch, selectedCount, keyCount, ids);
-    Selections.gatherInts(rows, newIndexes, newCount, rows);
-    return newCount;
-  }
-
-  /** Flags the indexes that have their own provisional id, and returns their count. */
-  private static int flagClaims(int[] ids, int count, int firstId, int[] flags) {
-    int claimCount = 0;
-    int[] indexes = Selections.getAllRows();
-    for (int index = 0; index < count; index++) {
-      int flag = ((ids[index] ^ (firstId + indexes[index])) - 1) >>> 31;
-      flags[index] = flag;
-      claimCount += flag;
-    }
-    return claimCount;
-  }
-
-  /** Stores the final id of each claim in its slot, and in place of its selected hash. */
-  private void renumberClaims(WordBatch batch, int claimCount) {
-    int[] hashes = batch.selectedHashes;
-    int keyCount = store.getKeyCount();
-    for (int position = 0; position < claimCount; position++) {
-      int index = batch.scratchIndexes[position];
-      slots[hashes[index] & (slots.length - 1)] = getTag(hashes[index]) | (keyCount + position);
-      hashes[index] = keyCount + position;
-    }
-  }
-
-  private static void resolveIds(WordBatch batch, int selectedCount, int keyCount, int[] ids) {
-    int[] finalIds = batch.selectedHashes;
-    // A final id is at most its provisional id, and the id of an older key is below keyCount.
-    finalIds[0] = keyCount;
-    for (int index = 0; index < selectedCount; index++) {
-      int id = batch.selectedIds[index];
-      ids[batch.selectedRows[index]] = Math.min(id, finalIds[Math.max(id - keyCount, 0)]);
-    }
   }
 
   /**

@@ -1,5 +1,6 @@
 package dev.waybill.execution.hash;
 
+import dev.waybill.common.vector.IdentifierCodes;
 import dev.waybill.common.math.Hashes;
 import dev.waybill.common.type.Interval;
 import dev.waybill.common.type.Type;
@@ -29,6 +30,7 @@ public final class RowHasher {
 
   private final Type[] keyTypes;
   private final long initialHash;
+private final StringHasher stringHasher = new StringHasher();
   private long[] hashes = new long[0];
   private long[] words = new long[0];
   private long[] entryHashes = new long[0];
@@ -79,8 +81,8 @@ public final class RowHasher {
               : longs.values();
       case Int128Vector values ->
           type.isDecimal() ? hashDecimals(values, rowCount) : hashIntervals(values, rowCount);
-      case BytesVector strings -> hashStrings(strings, Selections.getAllRows(), rowCount, words);
-      case DictionaryVector strings -> hashEntries(strings, rowCount);
+      case BytesVector strings -> hashStrings(strings, rowCount);
+case DictionaryVector strings -> hashEntries(strings, rowCount);
     };
   }
 
@@ -107,26 +109,22 @@ public final class RowHasher {
     return words;
   }
 
-  private static long[] hashStrings(BytesVector strings, int[] rows, int count, long[] target) {
-    byte[] data = strings.data();
-    int[] offsets = strings.offsets();
-    for (int index = 0; index < count; index++) {
-      int start = offsets[rows[index]];
-      target[index] = Hashes.hashBytes(data, start, offsets[rows[index] + 1] - start);
-    }
-    return target;
-  }
+private long[] hashStrings(BytesVector strings, int rowCount) {
+IdentifierCodes identifiers = IdentifierCodes.find(strings);
+if (identifiers == null) { StringHasher.hashStrings(strings, Selections.getAllRows(), rowCount, words); } else { stringHasher.hashCodes(identifiers, rowCount, words); }
+return words;
+}
 
   private long[] hashEntries(DictionaryVector strings, int rowCount) {
     int[] ids = strings.ids();
     int entryCount = strings.entryCount();
     if (entryCount >= Math.min(rowCount, Batch.MAX_ROW_COUNT)) {
-      return hashStrings(strings.dictionary(), ids, rowCount, words);
+      StringHasher.hashStrings(strings.dictionary(), ids, rowCount, words); return words;
     }
     if (entryHashes.length < entryCount) {
       entryHashes = new long[Batch.getScratchLength(entryCount)];
     }
-    hashStrings(strings.dictionary(), Selections.getAllRows(), entryCount, entryHashes);
+    StringHasher.hashStrings(strings.dictionary(), Selections.getAllRows(), entryCount, entryHashes);
     Selections.gatherLongs(entryHashes, ids, rowCount, words);
     return words;
   }

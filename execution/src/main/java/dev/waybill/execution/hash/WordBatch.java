@@ -12,10 +12,7 @@ final class WordBatch {
   int[] selectedRows = new int[0];
   long[] scratchWords = new long[0];
 
-  /** The hash and the id of the row {@code selectedRows[i]}, during an insertion. */
-  int[] selectedHashes = new int[0];
-
-  int[] selectedIds = new int[0];
+  
   int[] scratchIndexes = new int[0];
   private long[][] buffers = new long[0][];
 
@@ -56,9 +53,7 @@ final class WordBatch {
     if (!KeyTable.containsAbsentKey(ids, rowCount)) {
       return 0;
     }
-    if (selectedIds.length < hashes.length) {
-      selectedHashes = new int[hashes.length];
-      selectedIds = new int[hashes.length];
+    if (scratchIndexes.length < hashes.length) {
       scratchIndexes = new int[hashes.length];
     }
     int[] rows = selectedRows;

@@ -51,7 +51,10 @@ final class PartWriter {
   /** Each slice is divided into this many ranges of the hash, so that few keys share a range. */
   private int rangesPerSlice;
 
-  private int partRowCount;
+  /** The bounds of the last decoded column, which has none if {@code minimum} is larger. */
+private long minimum;
+
+private long maximum;
   private int[] rangeIndexes = new int[0];
   private int[] rangeOffsets = new int[0];
   private int[] sortedRows = new int[0];
@@ -83,7 +86,7 @@ final class PartWriter {
     @Nullable LongVector[] bounds = new LongVector[types.size()];
     for (int columnIndex = 0; columnIndex < types.size(); columnIndex++) {
       Vector column = decodeColumn(pages, columnIndex);
-      bounds[columnIndex] = computeBounds(column);
+bounds[columnIndex] = minimum <= maximum ? new LongVector(new long[] {minimum, maximum}, null) : null;
       for (int index = 0; index < entries.size(); index++) {
         EntryWriter entry = entries.get(index);
         if (entry != null) {
@@ -99,18 +102,12 @@ final class PartWriter {
     }
   }
 
-  private @Nullable LongVector computeBounds(Vector column) {
-    boolean[] nulls = column.nulls();
-    return column instanceof LongVector longs
-            && (nulls == null || !Selections.containsTrue(nulls, partRowCount))
-        ? new LongVector(
-            new long[] {
-              OrderStatistics.findMinimum(longs.values(), 0, partRowCount),
-              OrderStatistics.findMaximum(longs.values(), 0, partRowCount)
-            },
-            null)
-        : null;
-  }
+private boolean tryExtendBounds(Vector page, int rowCount) {
+if (!(page instanceof LongVector longs) || page.nulls() != null) { minimum = Long.MAX_VALUE; maximum = Long.MIN_VALUE; return false; }
+minimum = Math.min(minimum, OrderStatistics.findMinimum(longs.values(), 0, rowCount));
+maximum = Math.max(maximum, OrderStatistics.findMaximum(longs.values(), 0, rowCount));
+return true;
+}
 
   private void writeFooter(@Nullable LongVector[] bounds, int firstSliceIndex, EntryWriter entry) {
     int[] rowCounts = new int[layout.sliceCount()];
@@ -128,7 +125,7 @@ final class PartWriter {
 
   private void sortRows(List<byte[]> pages, int sliceCount) {
     int rowCount = pages.stream().mapToInt(page -> PageDecoder.readRowCount(page, 0)).sum();
-    partRowCount = rowCount;
+    
     rangesPerSlice = Math.ceilDiv(rowCount, sliceCount);
     int rangeCount = rangesPerSlice * sliceCount;
     if (sortedRows.length < rangeCount) {
@@ -161,10 +158,12 @@ final class PartWriter {
     AdaptiveColumnBuilder column = columns.get(columnIndex);
     column.reset();
     int rowCount = 0;
+minimum = Long.MAX_VALUE; maximum = Long.MIN_VALUE; boolean hasBounds = true;
     for (byte[] page : pages) {
       Batch batch = columnDecoders.get(columnIndex).decodePage(page, 0);
       rowCount += batch.rowCount();
       column.appendRows(batch.getColumn(0), batch.rowCount(), rowCount);
+hasBounds = hasBounds && tryExtendBounds(batch.getColumn(0), batch.rowCount());
     }
     Vector values = column.build();
     return values instanceof DictionaryVector encoded
