@@ -45,3 +45,9 @@ The night at scale 8 from local files, on two simultaneous clusters of one worke
 
 UUIDs, longer digests and codes with letters between their digits do not fit in 64 bits or in this form, and keep the earlier
 [packing](shuffle-network.md). One irregular value makes a writer's column plain for the rest of its task.
+
+## Hashing the codes
+
+Runtime filters and partitioning still formatted the codes to hash their bytes. `StringHasher` defines the hash of a short string as a sum over
+its zero-padded words, which vectorized loops compute from the codes. In the night at scale 4, filters fell from 760 to 641 of 10,600 samples.
+Partitioning did not change (160 against 173), since its strings mostly come from files.

@@ -83,3 +83,17 @@ Worker CPU-seconds with reuse off, in three alternated pairs with the release. T
 | TPC-DS, scale factor 10, second round, one pair | 150 | 129 | -14% |
 
 The target for the batch was -30%. Its join keys are integers, and joins and aggregates are only a fifth of its time. Reading Parquet and shuffling are most of the rest.
+
+## Insertion in one loop
+
+Claiming slots in rounds needed provisional ids, and two more passes to renumber them. One loop that branches only on a collision replaces that, with
+four slots per key up to 1 MiB. Nanoseconds per added row on a busy Xeon, with one-word keys:
+
+| Keys, rows | Rounds | Rounds, sparser | One loop | **One loop, sparser** |
+|---|---|---|---|---|
+| 32,000, 75,000 | 11.2 | 8.8 | 12.0 | 8.4 |
+| 200,000, 230,000 | 25.5 | 24.5 | 19.7 | 19.7 |
+| 1,000,000, 1,100,000 | 40.5 | 40.2 | 35.0 | 35.8 |
+
+In the night the gain is below the noise (final aggregates 657 against 631 samples, join builds 218 against 228), because other operators evict the
+slots between batches. It stays because it is shorter. Comparing keys inside the loop made searches of a million keys take 18 ns instead of 12.

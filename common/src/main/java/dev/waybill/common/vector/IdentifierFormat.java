@@ -1,8 +1,8 @@
 package dev.waybill.common.vector;
 
-import java.util.Arrays;
 import dev.waybill.common.io.ByteOutput;
 import dev.waybill.common.io.LittleEndian;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -113,46 +113,55 @@ public record IdentifierFormat(
   }
 
   /**
- * Writes the first and the second 8 digits of each code as little-endian characters, followed by zeros, and the number of its digits. Each loop is short enough to be vectorized.
- */
-public void formatWords(long[] codes, int count, long[] firstWords, long[] secondWords, long[] digitCounts) {
-if (hasSixteenDigits) {
-Arrays.fill(digitCounts, 0, count, MAX_DIGIT_COUNT);
-} else {
-for (int index = 0; index < count; index++) { digitCounts[index] = (63 - Long.numberOfLeadingZeros(codes[index] | 1)) >>> 2; }
-}
-splitDigits(codes, digitCounts, count, firstWords, secondWords);
-formatHalves(firstWords, count);
-formatHalves(secondWords, count);
-if (!hasSixteenDigits) {
-clearTails(firstWords, digitCounts, count, Long.BYTES);
-clearTails(secondWords, digitCounts, count, MAX_DIGIT_COUNT);
-}
-}
+   * Writes the first and the second 8 digits of each code as little-endian characters, followed by
+   * zeros, and the number of its digits. Each loop is short enough to be vectorized.
+   */
+  public void formatWords(
+      long[] codes, int count, long[] firstWords, long[] secondWords, long[] digitCounts) {
+    if (hasSixteenDigits) {
+      Arrays.fill(digitCounts, 0, count, MAX_DIGIT_COUNT);
+    } else {
+      for (int index = 0; index < count; index++) {
+        digitCounts[index] = (63 - Long.numberOfLeadingZeros(codes[index] | 1)) >>> 2;
+      }
+    }
+    splitDigits(codes, digitCounts, count, firstWords, secondWords);
+    formatHalves(firstWords, count);
+    formatHalves(secondWords, count);
+    if (!hasSixteenDigits) {
+      clearTails(firstWords, digitCounts, count, Long.BYTES);
+      clearTails(secondWords, digitCounts, count, MAX_DIGIT_COUNT);
+    }
+  }
 
-private static void splitDigits(long[] codes, long[] digitCounts, int count, long[] firstHalves, long[] secondHalves) {
-for (int index = 0; index < count; index++) {
-long digits = codes[index] << (-4 * digitCounts[index]);
-firstHalves[index] = digits >>> 32;
-secondHalves[index] = digits & 0xFFFFFFFFL;
-}
-}
+  private static void splitDigits(
+      long[] codes, long[] digitCounts, int count, long[] firstHalves, long[] secondHalves) {
+    for (int index = 0; index < count; index++) {
+      long digits = codes[index] << (-4 * digitCounts[index]);
+      firstHalves[index] = digits >>> 32;
+      secondHalves[index] = digits & 0xFFFFFFFFL;
+    }
+  }
 
-private void formatHalves(long[] words, int count) {
-for (int index = 0; index < count; index++) { words[index] = spreadDigits(words[index]); }
-long letterOffsets = getLetterOffsets();
-for (int index = 0; index < count; index++) { words[index] = Long.reverseBytes(formatDigits(words[index], letterOffsets)); }
-}
+  private void formatHalves(long[] words, int count) {
+    for (int index = 0; index < count; index++) {
+      words[index] = spreadDigits(words[index]);
+    }
+    long letterOffsets = getLetterOffsets();
+    for (int index = 0; index < count; index++) {
+      words[index] = Long.reverseBytes(formatDigits(words[index], letterOffsets));
+    }
+  }
 
-/** Clears the bytes beyond the digits in the words that end with digit {@code endDigit}. */
-private static void clearTails(long[] words, long[] digitCounts, int count, int endDigit) {
-for (int index = 0; index < count; index++) {
-long halfDistance = 4 * Math.min(Math.max(endDigit - digitCounts[index], 0), Long.BYTES);
-words[index] &= -1L >>> halfDistance >>> halfDistance;
-}
-}
+  /** Clears the bytes beyond the digits in the words that end with digit {@code endDigit}. */
+  private static void clearTails(long[] words, long[] digitCounts, int count, int endDigit) {
+    for (int index = 0; index < count; index++) {
+      long halfDistance = 4 * Math.min(Math.max(endDigit - digitCounts[index], 0), Long.BYTES);
+      words[index] &= -1L >>> halfDistance >>> halfDistance;
+    }
+  }
 
-/** Returns, in each byte, the distance of the first letter from the character after {@code 9}. */
+  /** Returns, in each byte, the distance of the first letter from the character after {@code 9}. */
   long getLetterOffsets() {
     return ((isLowerCase ? 'a' : 'A') - '9' - 1) * BYTE_ONES;
   }
@@ -175,11 +184,11 @@ words[index] &= -1L >>> halfDistance >>> halfDistance;
   }
 
   private static long formatEightDigits(long bits, long letterOffsets) {
-return Long.reverseBytes(formatDigits(spreadDigits(bits), letterOffsets));
-}
+    return Long.reverseBytes(formatDigits(spreadDigits(bits), letterOffsets));
+  }
 
-/** Moves each four of 32 bits to a byte. */
-private static long spreadDigits(long bits) {
+  /** Moves each four of 32 bits to a byte. */
+  private static long spreadDigits(long bits) {
     long digits = (bits | (bits << 16)) & 0x0000FFFF0000FFFFL;
     digits = (digits | (digits << 8)) & 0x00FF00FF00FF00FFL;
     return (digits | (digits << 4)) & 0x0F0F0F0F0F0F0F0FL;

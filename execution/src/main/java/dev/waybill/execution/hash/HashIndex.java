@@ -13,7 +13,8 @@ import java.util.Arrays;
  * key comparisons.
  *
  * <p>A mispredicted branch costs more than a whole lookup, so a search probes in rounds of short
- * loops without branches, whose cache misses overlap. An insertion is one loop (journal/key-table.md).
+ * loops without branches, whose cache misses overlap. An insertion is one loop
+ * (journal/key-table.md).
  */
 final class HashIndex implements KeyIndex {
   private static final int MIN_SLOT_COUNT = 16;
@@ -29,10 +30,10 @@ final class HashIndex implements KeyIndex {
 
   private static final int REBUILD_BATCH_SIZE = 512;
 
-/** In a larger index, a loop that only loads the slots first overlaps more cache misses. */
-private static final int MIN_PREFETCHED_SLOT_COUNT = 1 << 17;
+  /** In a larger index, a loop that only loads the slots first overlaps more cache misses. */
+  private static final int MIN_PREFETCHED_SLOT_COUNT = 1 << 17;
 
-private static final int MIN_ROWS_PER_RARE_KEY = 4;
+  private static final int MIN_ROWS_PER_RARE_KEY = 4;
 
   private final KeyStore store;
   private int[] slots = new int[0];
@@ -40,8 +41,8 @@ private static final int MIN_ROWS_PER_RARE_KEY = 4;
   /** The most slots that any batch has required since the last reset. */
   private int requiredSlotCount;
 
-/** Whether most rows of the last batch had a key, which a vectorized first probe finds faster. */
-private boolean areNewKeysRare;
+  /** Whether most rows of the last batch had a key, which a vectorized first probe finds faster. */
+  private boolean areNewKeysRare;
 
   /** Indexes the keys of {@code store}. */
   HashIndex(KeyStore store) {
@@ -54,17 +55,20 @@ private boolean areNewKeysRare;
     reserveSlots(rowCount);
     int keyCount = store.getKeyCount();
     int[] rows = Selections.getAllRows();
-int claimingCount = rowCount;
-if (areNewKeysRare) {
-loadFirstIds(batch, rowCount, ids);
-claimingCount = batch.selectAbsentRows(ids, rowCount);
-rows = batch.selectedRows;
-} else {
-batch.computeHashes(store.getWordCount(), rowCount);
-if (slots.length >= MIN_PREFETCHED_SLOT_COUNT) { loadSlots(slots, batch.hashes, rowCount, ids); }
-}
-int newCount = claimSlots(slots, batch.hashes, rows, claimingCount, keyCount, ids, batch.selectedRows);
-areNewKeysRare = newCount < rowCount / MIN_ROWS_PER_RARE_KEY;
+    int claimingCount = rowCount;
+    if (areNewKeysRare) {
+      loadFirstIds(batch, rowCount, ids);
+      claimingCount = batch.selectAbsentRows(ids, rowCount);
+      rows = batch.selectedRows;
+    } else {
+      batch.computeHashes(store.getWordCount(), rowCount);
+      if (slots.length >= MIN_PREFETCHED_SLOT_COUNT) {
+        loadSlots(slots, batch.hashes, rowCount, ids);
+      }
+    }
+    int newCount =
+        claimSlots(slots, batch.hashes, rows, claimingCount, keyCount, ids, batch.selectedRows);
+    areNewKeysRare = newCount < rowCount / MIN_ROWS_PER_RARE_KEY;
     store.appendRows(batch, batch.selectedRows, 0, newCount);
     if (newCount < rowCount && !verifyIds(batch, rowCount, ids)) {
       // Ids follow the row order, so a new key with a false match requires repeating the batch.
@@ -180,31 +184,34 @@ areNewKeysRare = newCount < rowCount / MIN_ROWS_PER_RARE_KEY;
   }
 
   /**
- * Finds or claims a slot for the tag of each of {@code rows[0, count)}, and sets its id. Writes the rows that claimed one to {@code newRows}, which may be {@code rows}, and returns their count. Only a collision takes a branch.
- */
-private static int claimSlots(int[] slots, int[] hashes, int[] rows, int count, int firstId, int[] ids, int[] newRows) {
-int mask = slots.length - 1;
-int newCount = 0;
-for (int index = 0; index < count; index++) {
-int row = rows[index];
-int hash = hashes[row];
-int slot = hash & mask;
-int entry = slots[slot];
-while (((entry ^ hash) & ~mask & (entry >> 31)) != 0) {
-slot = (slot + 1) & mask;
-entry = slots[slot];
-}
-int emptyMask = ~entry >> 31;
-entry |= ((hash & ~mask) | (firstId + newCount)) & emptyMask;
-slots[slot] = entry;
-ids[row] = entry & mask;
-newRows[newCount] = row;
-newCount -= emptyMask;
-}
-return newCount;
-}
+   * Finds or claims a slot for the tag of each of {@code rows[0, count)}, and sets its id. Writes
+   * the rows that claimed one to {@code newRows}, which may be {@code rows}, and returns their
+   * count. Only a collision takes a branch.
+   */
+  private static int claimSlots(
+      int[] slots, int[] hashes, int[] rows, int count, int firstId, int[] ids, int[] newRows) {
+    int mask = slots.length - 1;
+    int newCount = 0;
+    for (int index = 0; index < count; index++) {
+      int row = rows[index];
+      int hash = hashes[row];
+      int slot = hash & mask;
+      int entry = slots[slot];
+      while (((entry ^ hash) & ~mask & (entry >> 31)) != 0) {
+        slot = (slot + 1) & mask;
+        entry = slots[slot];
+      }
+      int emptyMask = ~entry >> 31;
+      entry |= ((hash & ~mask) | (firstId + newCount)) & emptyMask;
+      slots[slot] = entry;
+      ids[row] = entry & mask;
+      newRows[newCount] = row;
+      newCount -= emptyMask;
+    }
+    return newCount;
+  }
 
-/** Keeps the {@code indexes} whose id has bits of another tag, and returns their count. */
+  /** Keeps the {@code indexes} whose id has bits of another tag, and returns their count. */
   private int retainCollisions(int[] ids, int[] indexes, int count) {
     int mask = slots.length - 1;
     int retainedCount = 0;

@@ -1,12 +1,12 @@
 package dev.waybill.execution.hash;
 
-import dev.waybill.common.vector.IdentifierCodes;
 import dev.waybill.common.math.Hashes;
 import dev.waybill.common.type.Interval;
 import dev.waybill.common.type.Type;
 import dev.waybill.common.vector.Batch;
 import dev.waybill.common.vector.BytesVector;
 import dev.waybill.common.vector.DictionaryVector;
+import dev.waybill.common.vector.IdentifierCodes;
 import dev.waybill.common.vector.Int128Vector;
 import dev.waybill.common.vector.LongVector;
 import dev.waybill.common.vector.Selections;
@@ -30,7 +30,7 @@ public final class RowHasher {
 
   private final Type[] keyTypes;
   private final long initialHash;
-private final StringHasher stringHasher = new StringHasher();
+  private final StringHasher stringHasher = new StringHasher();
   private long[] hashes = new long[0];
   private long[] words = new long[0];
   private long[] entryHashes = new long[0];
@@ -82,7 +82,7 @@ private final StringHasher stringHasher = new StringHasher();
       case Int128Vector values ->
           type.isDecimal() ? hashDecimals(values, rowCount) : hashIntervals(values, rowCount);
       case BytesVector strings -> hashStrings(strings, rowCount);
-case DictionaryVector strings -> hashEntries(strings, rowCount);
+      case DictionaryVector strings -> hashEntries(strings, rowCount);
     };
   }
 
@@ -109,22 +109,28 @@ case DictionaryVector strings -> hashEntries(strings, rowCount);
     return words;
   }
 
-private long[] hashStrings(BytesVector strings, int rowCount) {
-IdentifierCodes identifiers = IdentifierCodes.find(strings);
-if (identifiers == null) { StringHasher.hashStrings(strings, Selections.getAllRows(), rowCount, words); } else { stringHasher.hashCodes(identifiers, rowCount, words); }
-return words;
-}
+  private long[] hashStrings(BytesVector strings, int rowCount) {
+    IdentifierCodes identifiers = IdentifierCodes.find(strings);
+    if (identifiers == null) {
+      StringHasher.hashStrings(strings, Selections.getAllRows(), rowCount, words);
+    } else {
+      stringHasher.hashCodes(identifiers, rowCount, words);
+    }
+    return words;
+  }
 
   private long[] hashEntries(DictionaryVector strings, int rowCount) {
     int[] ids = strings.ids();
     int entryCount = strings.entryCount();
     if (entryCount >= Math.min(rowCount, Batch.MAX_ROW_COUNT)) {
-      StringHasher.hashStrings(strings.dictionary(), ids, rowCount, words); return words;
+      StringHasher.hashStrings(strings.dictionary(), ids, rowCount, words);
+      return words;
     }
     if (entryHashes.length < entryCount) {
       entryHashes = new long[Batch.getScratchLength(entryCount)];
     }
-    StringHasher.hashStrings(strings.dictionary(), Selections.getAllRows(), entryCount, entryHashes);
+    StringHasher.hashStrings(
+        strings.dictionary(), Selections.getAllRows(), entryCount, entryHashes);
     Selections.gatherLongs(entryHashes, ids, rowCount, words);
     return words;
   }

@@ -12,7 +12,6 @@ final class WordBatch {
   int[] selectedRows = new int[0];
   long[] scratchWords = new long[0];
 
-  
   int[] scratchIndexes = new int[0];
   private long[][] buffers = new long[0][];
 

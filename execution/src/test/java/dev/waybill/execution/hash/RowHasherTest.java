@@ -1,17 +1,15 @@
 package dev.waybill.execution.hash;
 
-import dev.waybill.common.vector.BytesVector;
-import dev.waybill.common.vector.StringVector;
-import java.util.stream.IntStream;
-import java.util.Objects;
-import dev.waybill.common.vector.IdentifierFormat;
-import dev.waybill.common.vector.IdentifierCodes;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.waybill.common.type.Interval;
 import dev.waybill.common.type.Type;
 import dev.waybill.common.vector.Batch;
+import dev.waybill.common.vector.BytesVector;
+import dev.waybill.common.vector.IdentifierCodes;
+import dev.waybill.common.vector.IdentifierFormat;
 import dev.waybill.common.vector.LongVector;
+import dev.waybill.common.vector.StringVector;
 import dev.waybill.common.vector.Values;
 import dev.waybill.common.vector.Vector;
 import dev.waybill.execution.RandomRows;
@@ -20,31 +18,38 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Random;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 class RowHasherTest {
   @Test
-void hashesCodesLikeTheirBytes() {
-var random = new Random(1);
-var hasher = new RowHasher(List.of(Type.VARCHAR), RowHasher.SHUFFLE_SEED);
-for (int prefixLength = 0; prefixLength <= 16; prefixLength++) {
-for (String digits : List.of("0123456789ABCDEF", "0123456789abcdef", "7F", "7f")) {
-String sample = "ghijklmnopqrstuv".substring(0, prefixLength) + digits;
-IdentifierFormat format = Objects.requireNonNull(IdentifierFormat.detectFormat((StringVector) Values.createVector(Type.VARCHAR, List.of(sample)), 0, 1));
-long[] codes = random.longs(2000).map(code -> code >>> random.nextInt(64)).toArray();
-BytesVector coded = new IdentifierCodes(format, codes, codes.length).toVector(null);
+  void hashesCodesLikeTheirBytes() {
+    var random = new Random(1);
+    var hasher = new RowHasher(List.of(Type.VARCHAR), RowHasher.SHUFFLE_SEED);
+    for (int prefixLength = 0; prefixLength <= 16; prefixLength++) {
+      for (String digits : List.of("0123456789ABCDEF", "0123456789abcdef", "7F", "7f")) {
+        String sample = "ghijklmnopqrstuv".substring(0, prefixLength) + digits;
+        IdentifierFormat format =
+            Objects.requireNonNull(
+                IdentifierFormat.detectFormat(
+                    (StringVector) Values.createVector(Type.VARCHAR, List.of(sample)), 0, 1));
+        long[] codes = random.longs(2000).map(code -> code >>> random.nextInt(64)).toArray();
+        BytesVector coded = new IdentifierCodes(format, codes, codes.length).toVector(null);
 
-long[] actual = hasher.hashRows(new Vector[] {coded}, codes.length).clone();
+        long[] actual = hasher.hashRows(new Vector[] {coded}, codes.length).clone();
 
-Vector[] plain = {new BytesVector(coded.data(), coded.offsets(), null)};
-assertThat(actual).as(sample).isEqualTo(hasher.hashRows(plain, codes.length));
-assertThat(Arrays.stream(actual, 0, codes.length).distinct().count()).isEqualTo(IntStream.range(0, codes.length).mapToObj(coded::getString).distinct().count());
-}
-}
-}
+        Vector[] plain = {new BytesVector(coded.data(), coded.offsets(), null)};
+        assertThat(actual).as(sample).isEqualTo(hasher.hashRows(plain, codes.length));
+        assertThat(Arrays.stream(actual, 0, codes.length).distinct().count())
+            .isEqualTo(
+                IntStream.range(0, codes.length).mapToObj(coded::getString).distinct().count());
+      }
+    }
+  }
 
   @Test
   void givesEqualKeysEqualHashesInEveryEncoding() {

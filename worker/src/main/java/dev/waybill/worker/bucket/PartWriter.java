@@ -52,9 +52,9 @@ final class PartWriter {
   private int rangesPerSlice;
 
   /** The bounds of the last decoded column, which has none if {@code minimum} is larger. */
-private long minimum;
+  private long minimum;
 
-private long maximum;
+  private long maximum;
   private int[] rangeIndexes = new int[0];
   private int[] rangeOffsets = new int[0];
   private int[] sortedRows = new int[0];
@@ -86,7 +86,8 @@ private long maximum;
     @Nullable LongVector[] bounds = new LongVector[types.size()];
     for (int columnIndex = 0; columnIndex < types.size(); columnIndex++) {
       Vector column = decodeColumn(pages, columnIndex);
-bounds[columnIndex] = minimum <= maximum ? new LongVector(new long[] {minimum, maximum}, null) : null;
+      bounds[columnIndex] =
+          minimum <= maximum ? new LongVector(new long[] {minimum, maximum}, null) : null;
       for (int index = 0; index < entries.size(); index++) {
         EntryWriter entry = entries.get(index);
         if (entry != null) {
@@ -102,12 +103,16 @@ bounds[columnIndex] = minimum <= maximum ? new LongVector(new long[] {minimum, m
     }
   }
 
-private boolean tryExtendBounds(Vector page, int rowCount) {
-if (!(page instanceof LongVector longs) || page.nulls() != null) { minimum = Long.MAX_VALUE; maximum = Long.MIN_VALUE; return false; }
-minimum = Math.min(minimum, OrderStatistics.findMinimum(longs.values(), 0, rowCount));
-maximum = Math.max(maximum, OrderStatistics.findMaximum(longs.values(), 0, rowCount));
-return true;
-}
+  private boolean tryExtendBounds(Vector page, int rowCount) {
+    if (!(page instanceof LongVector longs) || page.nulls() != null) {
+      minimum = Long.MAX_VALUE;
+      maximum = Long.MIN_VALUE;
+      return false;
+    }
+    minimum = Math.min(minimum, OrderStatistics.findMinimum(longs.values(), 0, rowCount));
+    maximum = Math.max(maximum, OrderStatistics.findMaximum(longs.values(), 0, rowCount));
+    return true;
+  }
 
   private void writeFooter(@Nullable LongVector[] bounds, int firstSliceIndex, EntryWriter entry) {
     int[] rowCounts = new int[layout.sliceCount()];
@@ -125,7 +130,7 @@ return true;
 
   private void sortRows(List<byte[]> pages, int sliceCount) {
     int rowCount = pages.stream().mapToInt(page -> PageDecoder.readRowCount(page, 0)).sum();
-    
+
     rangesPerSlice = Math.ceilDiv(rowCount, sliceCount);
     int rangeCount = rangesPerSlice * sliceCount;
     if (sortedRows.length < rangeCount) {
@@ -158,12 +163,14 @@ return true;
     AdaptiveColumnBuilder column = columns.get(columnIndex);
     column.reset();
     int rowCount = 0;
-minimum = Long.MAX_VALUE; maximum = Long.MIN_VALUE; boolean hasBounds = true;
+    minimum = Long.MAX_VALUE;
+    maximum = Long.MIN_VALUE;
+    boolean hasBounds = true;
     for (byte[] page : pages) {
       Batch batch = columnDecoders.get(columnIndex).decodePage(page, 0);
       rowCount += batch.rowCount();
       column.appendRows(batch.getColumn(0), batch.rowCount(), rowCount);
-hasBounds = hasBounds && tryExtendBounds(batch.getColumn(0), batch.rowCount());
+      hasBounds = hasBounds && tryExtendBounds(batch.getColumn(0), batch.rowCount());
     }
     Vector values = column.build();
     return values instanceof DictionaryVector encoded
