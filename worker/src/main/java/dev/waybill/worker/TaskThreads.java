@@ -71,7 +71,7 @@ final class TaskThreads {
   /** In the order of their start. */
   private final List<RunningTask> runningTasks = new ArrayList<>();
 
-  private final PreemptionPolicy preemption = new PreemptionPolicy();
+  private final PreemptionPolicy preemption = new PreemptionPolicy(System::nanoTime);
 
   /** The task that was preempted and has not yet ended. */
   private @Nullable RunningTask preemptedTask;

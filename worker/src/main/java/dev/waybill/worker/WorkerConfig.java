@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  *     #NO_DISK_LIMIT}
  * @param cacheBytes the limit of cached data, or {@link #NO_DISK_LIMIT}
  * @param fetchLogFile the file to which {@link FetchLog} appends, or null for none
+ * @param zone names the workers that may lose their links together; empty if unknown
  */
 public record WorkerConfig(
     List<InetSocketAddress> coordinatorAddresses,
@@ -34,7 +35,7 @@ public record WorkerConfig(
     long cacheBytes,
     TransportSecurity security,
     String buildId,
-    @Nullable Path fetchLogFile) {
+    @Nullable Path fetchLogFile, String zone) {
   public static final long NO_DISK_LIMIT = Long.MAX_VALUE;
 
   public WorkerConfig {
@@ -42,5 +43,10 @@ public record WorkerConfig(
     if (coordinatorAddresses.isEmpty()) {
       throw new WaybillException(ErrorCode.INVALID_ARGUMENT, "coordinatorAddresses is empty");
     }
+  }
+
+  /** Configures a worker without a zone. */
+  public WorkerConfig(List<InetSocketAddress> coordinatorAddresses, String storeUri, List<Path> dataDirectories, String bindHost, String advertisedHost, int shufflePort, int threadCount, long memoryBytes, long diskLimitBytes, long cacheBytes, TransportSecurity security, String buildId, @Nullable Path fetchLogFile) {
+    this(coordinatorAddresses, storeUri, dataDirectories, bindHost, advertisedHost, shufflePort, threadCount, memoryBytes, diskLimitBytes, cacheBytes, security, buildId, fetchLogFile, "");
   }
 }

@@ -81,7 +81,7 @@ public final class WorkerServer implements AutoCloseable {
               ProcessHandle.current().pid(),
               config.dataDirectories().getFirst().toAbsolutePath().toString(),
               config.cacheBytes() == 0 ? 0 : cache.getCacheId(),
-              config.cacheBytes());
+              config.cacheBytes(), config.zone());
       coordinator =
           resources.addResource(
               new CoordinatorClient(

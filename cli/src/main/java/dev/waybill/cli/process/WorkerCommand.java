@@ -101,6 +101,9 @@ public final class WorkerCommand implements Callable<Integer> {
       description = "How long SIGTERM waits for queries that need this worker (default: 5m)")
   Duration drainTimeout = Duration.ofMinutes(5);
 
+  @Option(names = "--zone", paramLabel = "NAME", description = "The availability zone or rack, whose short outage discards nothing (default: none)")
+  String zone = "";
+
   @Option(
       names = "--fetch-log",
       description = "Records each served fetch in fetches.log beside DIRECTORY, for fault tests")
@@ -140,7 +143,7 @@ public final class WorkerCommand implements Callable<Integer> {
                 EnvironmentFingerprint.getCurrent().getDigest(),
                 recordsFetches
                     ? dataDirectory.toAbsolutePath().resolveSibling("fetches.log")
-                    : null));
+                    : null, zone));
     if (options.temporaryClusterDirectory == null) {
       Runtime.getRuntime().addShutdownHook(new Thread(() -> drainAndClose(worker)));
     }

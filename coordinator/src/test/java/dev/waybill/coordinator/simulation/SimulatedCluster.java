@@ -1,5 +1,6 @@
 package dev.waybill.coordinator.simulation;
 
+import java.util.function.UnaryOperator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.HashMultimap;
@@ -66,6 +67,9 @@ final class SimulatedCluster {
 
   /** Whether workers that start from now on have a cache id. */
   boolean hasTableCaches;
+
+  /** The zones of the workers that start from now on. */
+  UnaryOperator<String> zoneOfHost = _ -> "";
 
   /** The indexes of the buckets in the store, by the key of their file group. */
   final SetMultimap<String, Integer> storedBuckets = HashMultimap.create();

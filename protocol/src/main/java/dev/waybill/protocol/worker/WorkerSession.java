@@ -286,7 +286,7 @@ public final class WorkerSession implements ConnectionListener {
                 .setLacksStoreToken(!check.hasToken())
                 .setMemoryBytes(properties.memoryBytes())
                 .setCacheId(properties.cacheId())
-                .setCacheBytes(properties.cacheBytes())
+                .setCacheBytes(properties.cacheBytes()).setZone(properties.zone())
                 .setDiskStatus(backend.getDiskStatus())
                 .setProcessId(properties.processId())
                 .setDataDirectory(properties.dataDirectory())

@@ -69,12 +69,11 @@ public final class SuspectSources {
       // That repeats no work, so it needs no delay.
       input.moveOutputsToStore(suspicionStartMillisByWorkerId::containsKey);
     }
-    if (startMillis != null
-        && input.outputs.hasOutputOn(sourceId)
+    if (isReplaceable(sourceId) && startMillis != null && input.outputs.hasOutputOn(sourceId)
         && context.getTickMillis() - startMillis
             >= Math.max(MIN_SUSPICION_MILLIS, estimateReleasedInputMillis(input))) {
       // The readers would wait for the other suspects next.
-      input.withholdOutputs(suspicionStartMillisByWorkerId::containsKey);
+      input.withholdOutputs(this::isReplaceable);
     }
   }
 
@@ -106,6 +105,11 @@ public final class SuspectSources {
           .forEach(stalledAttempts::add);
     }
     return stalledAttempts;
+  }
+
+  private boolean isReplaceable(int workerId) {
+    WorkerState worker = workers.findWorker(workerId);
+    return worker != null && suspicionStartMillisByWorkerId.containsKey(workerId) && !workers.isInZoneOutage(worker);
   }
 
   private boolean isTrusted(int workerId) {

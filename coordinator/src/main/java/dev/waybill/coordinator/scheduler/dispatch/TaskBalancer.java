@@ -83,7 +83,7 @@ public final class TaskBalancer {
   private void stealPendingTasks(StageExecution stage) {
     PendingTasks pendingTasks = stage.tasks.getPendingTasks();
     while (pendingTasks.hasLaunchableTask() && allowsStealing(stage)) {
-      WorkerState worker = findIdleWorker(stage, null);
+      WorkerState worker = findIdleWorker(stage, _ -> true);
       if (worker == null) {
         return;
       }
@@ -106,7 +106,7 @@ public final class TaskBalancer {
           return;
         }
         WorkerState idleWorker =
-            findIdleWorker(launcher.getAttempts(busyWorker).lastEntry().getValue().stage(), null);
+            findIdleWorker(launcher.getAttempts(busyWorker).lastEntry().getValue().stage(), _ -> true);
         if (idleWorker == null || !moveLastLaunch(busyWorker, idleWorker, isMovable)) {
           break;
         }
@@ -116,10 +116,10 @@ public final class TaskBalancer {
 
   /** A worker with a full disk is often idle, but takes no further task that writes to it. */
   private @Nullable WorkerState findIdleWorker(
-      StageExecution stage, @Nullable WorkerState avoidedWorker) {
+      StageExecution stage, Predicate<WorkerState> isAllowed) {
     WorkerState worker =
         pool.findLeastLoadedMatch(candidate ->
-            candidate != avoidedWorker
+            isAllowed.test(candidate)
                 && (!WorkerPool.hasIdleSlot(candidate)
                     || launcher.disks.hasSpareSpace(stage, candidate)));
     return worker != null && WorkerPool.hasIdleSlot(worker) ? worker : null;
@@ -164,14 +164,20 @@ public final class TaskBalancer {
   }
 
   private void speculateTask(Attempt attempt) {
-    WorkerState worker =
-        isStraggler(attempt) ? findIdleWorker(attempt.stage(), attempt.worker()) : null;
+    WorkerState worker = isStraggler(attempt) ? findSecondWorker(attempt) : null;
     if (worker != null
         && (allowsOptionalAttempt(attempt) || allowsBucketCopy(attempt, worker))
         && launcher.shares.allowsLaunch(attempt.stage())) {
       context.addToCounter(Metric.TASKS_SPECULATED, 1);
       launcher.launchTasks(attempt.stage(), new int[] {attempt.getTaskIndex()}, worker);
     }
+  }
+
+  /** Prefers another zone, because the cause of the delay may be the zone's. */
+  private @Nullable WorkerState findSecondWorker(Attempt attempt) {
+    String zone = attempt.worker().getZone();
+    WorkerState remoteWorker = zone.isEmpty() ? null : findIdleWorker(attempt.stage(), worker -> !worker.getZone().equals(zone));
+    return remoteWorker != null ? remoteWorker : findIdleWorker(attempt.stage(), worker -> worker != attempt.worker());
   }
 
   private boolean isStraggler(Attempt attempt) {

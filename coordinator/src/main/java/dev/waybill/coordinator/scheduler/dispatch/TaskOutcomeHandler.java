@@ -85,6 +85,7 @@ public final class TaskOutcomeHandler {
       return;
     }
     if (report.getIsPreempted()) {
+ context.addToCounter(Metric.TASKS_PREEMPTED, 1);
       cancelAttempts(List.of(attempt));
       return;
     }

@@ -85,8 +85,7 @@ public final class QueryExecution implements ConsumingQuery {
   private final QueryStages stages;
   private final String poolName;
 
-  /** The stages of the waves that this query reports, by wave. */
-  private final List<List<StageSummary>> fillSummaries = new ArrayList<>();
+  private final QueryReport report;
 
   /** The statistics that the latest revision received. */
   private Map<PlanStageId, StageStatistics> revisedStatistics = Map.of();
@@ -114,6 +113,7 @@ public final class QueryExecution implements ConsumingQuery {
     this.scheduler = scheduler;
     poolName = plan.settings().get(QuerySettings.QUERY_POOL);
     stages = new QueryStages(this, context, workers, scheduler);
+ report = new QueryReport(context, stages);
   }
 
   /** Appends the plan and its input snapshots, which must precede the seal records. */
@@ -224,7 +224,7 @@ public final class QueryExecution implements ConsumingQuery {
 
   /** Returns whether a stage that writes a shuffle has not started. */
   boolean hasUnstartedShuffle() {
-    return plan.stages().stream().anyMatch(stage -> !stage.writesResult() && !isBound(stage));
+    return plan.stages().stream().anyMatch(stage -> !stage.writesResult() && !stages.isBound(stage));
   }
 
   /** Returns whether a wave must build buckets that the query reads. */
@@ -242,11 +242,11 @@ public final class QueryExecution implements ConsumingQuery {
 
   public @Nullable StageExecution findCompleteLastStage() {
     PlanStageId stageId = plan.stages().getLast().getId();
-    return hasCompletedOnce(stageId) ? stages.getStage(stageId) : null;
+    return stages.hasCompletedOnce(stageId) ? stages.getStage(stageId) : null;
   }
 
   void addFillSummaries(List<StageSummary> summaries) {
-    fillSummaries.add(summaries);
+    report.addFillSummaries(summaries);
   }
 
   /**
@@ -271,8 +271,7 @@ public final class QueryExecution implements ConsumingQuery {
       isUpdateRequested = false;
       if (plan.record().getIsExplainAnalyze() && collectResult() != null) {
         plan =
-            plan.withAnalysisStage(
-                createSummaries(), collectScanLayouts(), workers.getClusterShape());
+            report.addAnalysisStage(plan, workers.getClusterShape());
       }
       if (state == State.RUNNING && isRevisionDue()) {
         state = State.REVISION_DUE;
@@ -311,34 +310,7 @@ public final class QueryExecution implements ConsumingQuery {
    * the plan's stages.
    */
   public List<StageSummary> createSummaries() {
-    Map<PlanStageId, StageSummary> summaries = new LinkedHashMap<>();
-    for (StageConsumer consumer : stages.getConsumers()) {
-      summaries.put(consumer.plan.getId(), consumer.createSummary(context.getWallClockMillis()));
-    }
-    for (PlannedStage planned : plan.stages()) {
-      StageSummary summary = summaries.remove(planned.getId());
-      summaries.put(
-          planned.getId(),
-          summary == null ? StageConsumer.describeStage(planned).build() : summary);
-    }
-    List<StageSummary> allSummaries = new ArrayList<>();
-    int firstFillId = Collections.max(summaries.keySet()).value() + 1;
-    for (List<StageSummary> wave : fillSummaries) {
-      int idOffset = firstFillId + allSummaries.size();
-      for (StageSummary summary : wave) {
-        allSummaries.add(
-            summary.toBuilder()
-                .setPlanStageId(idOffset + summary.getPlanStageId())
-                .addOperatorNames(StageInfo.FILL_OPERATOR_NAME)
-                .clearOperatorCounters()
-                .clearInputStageIds()
-                .addAllInputStageIds(
-                    summary.getInputStageIdsList().stream().map(id -> idOffset + id).toList())
-                .build());
-      }
-    }
-    allSummaries.addAll(summaries.values());
-    return allSummaries;
+    return report.createSummaries(plan);
   }
 
   @Override
@@ -362,13 +334,7 @@ public final class QueryExecution implements ConsumingQuery {
                     .setSummary(consumer.createSummary(context.getWallClockMillis()))));
   }
 
-  private Map<PlanStageId, ScanLayout> collectScanLayouts() {
-    return stages.getConsumers().stream()
-        .filter(consumer -> consumer.stage.layout instanceof ScanLayout)
-        .collect(
-            Collectors.toMap(
-                consumer -> consumer.plan.getId(), consumer -> (ScanLayout) consumer.stage.layout));
-  }
+  
 
   private boolean isAwaitingRevision() {
     return state == State.REVISION_DUE || state == State.REVISING;
@@ -392,10 +358,10 @@ public final class QueryExecution implements ConsumingQuery {
       if (stage == null) {
         // The revision may replace this stage, so recomputation waits for it.
         planned.inputStageIds().stream()
-            .filter(inputId -> !isAwaitingRevision() || !isReleased(inputId))
+            .filter(inputId -> !isAwaitingRevision() || !stages.isReleased(inputId))
             .forEach(neededIds::add);
         planned.stage().awaitedStageIds().stream()
-            .filter(awaitedId -> !hasCompletedOnce(awaitedId))
+            .filter(awaitedId -> !stages.hasCompletedOnce(awaitedId))
             .forEach(neededIds::add);
       } else if (!stage.outputs.isComplete()) {
         neededIds.addAll(planned.inputStageIds());
@@ -410,9 +376,7 @@ public final class QueryExecution implements ConsumingQuery {
         neededStages.reversed().stream().filter(this::canStart).toList();
     for (PlannedStage planned : readyStages) {
       stages.startStage(planned);
-      if (planned.readsBuckets() && fillSummaries.isEmpty()) {
-        reportReusedFill(planned);
-      }
+      report.onStageStarted(planned);
     }
     return !readyStages.isEmpty();
   }
@@ -430,7 +394,7 @@ public final class QueryExecution implements ConsumingQuery {
     }
     List<StageExecution> allRunnableStages =
         neededStages.reversed().stream()
-            .filter(this::isBound)
+            .filter(stages::isBound)
             .map(planned -> stages.getStage(planned.getId()))
             .filter(StageExecution::mayLaunch)
             .toList();
@@ -440,50 +404,18 @@ public final class QueryExecution implements ConsumingQuery {
         allRunnableStages.stream().filter(stage -> stage.plan.readsBuckets()).toList();
   }
 
-  /**
-   * Reports the waves of other queries, which filled the buckets of {@code reader}, as one stage.
-   */
-  private void reportReusedFill(PlannedStage reader) {
-    context.addToCounter(Metric.STAGES_REUSED, 1);
-    addFillSummaries(
-        List.of(
-            StageSummary.newBuilder()
-                .setIsReused(true)
-                .setTaskCount(1)
-                .setCompletedTaskCount(1)
-                .setStartTimeMillis(context.getWallClockMillis())
-                .addAllTableNames(
-                    reader.stage().findNodes(Scan.class).stream()
-                        .map(Scan::tableName)
-                        .distinct()
-                        .toList())
-                .build()));
-  }
+  
 
-  private boolean isBound(PlannedStage planned) {
-    return stages.findStage(planned.getId()) != null;
-  }
+  
 
   private boolean canStart(PlannedStage planned) {
-    return !isBound(planned)
-        && planned.inputStageIds().stream().allMatch(this::isSealed)
-        && planned.stage().awaitedStageIds().stream().allMatch(this::hasCompletedOnce)
+    return !stages.isBound(planned)
+        && planned.inputStageIds().stream().allMatch(stages::isSealed)
+        && planned.stage().awaitedStageIds().stream().allMatch(stages::hasCompletedOnce)
         && scheduler.fills.isFilled(planned);
   }
 
-  private boolean hasCompletedOnce(PlanStageId stageId) {
-    StageExecution stage = stages.findStage(stageId);
-    return stage != null && stage.outputs.hasPublishedVersion();
-  }
-
-  private boolean isReleased(PlanStageId stageId) {
-    return hasCompletedOnce(stageId) && stages.getStage(stageId).outputs.getOutputCount() == 0;
-  }
-
-  private boolean isSealed(PlanStageId stageId) {
-    StageExecution stage = stages.findStage(stageId);
-    return stage != null && stage.findTotals() != null;
-  }
+  
 
   private boolean isRevisionDue() {
     return stages.getConsumers().stream()
@@ -491,23 +423,16 @@ public final class QueryExecution implements ConsumingQuery {
         .anyMatch(stage ->
             stage.triggersReplan()
                 && !revisedStatistics.containsKey(stage.id())
-                && hasCompletedOnce(stage.id()));
+                && stages.hasCompletedOnce(stage.id()));
   }
 
   private void startRevision() {
     state = State.REVISING;
     ExecutablePlan currentPlan = plan;
-    Set<PlanStageId> startedStageIds = new TreeSet<>(stages.getStageIds());
-    // The stages that a started one awaits must not change either.
-    for (PlannedStage planned : plan.stages().reversed()) {
-      if (startedStageIds.contains(planned.getId())) {
-        startedStageIds.addAll(planned.inputStageIds());
-        startedStageIds.addAll(planned.stage().awaitedStageIds());
-      }
-    }
+    Set<PlanStageId> startedStageIds = stages.findFixedStageIds();
     Map<PlanStageId, StageStatistics> statistics =
         startedStageIds.stream()
-            .filter(this::hasCompletedOnce)
+            .filter(stages::hasCompletedOnce)
             .collect(
                 Collectors.toMap(
                     Function.identity(),

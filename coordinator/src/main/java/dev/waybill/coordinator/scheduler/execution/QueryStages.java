@@ -1,5 +1,6 @@
 package dev.waybill.coordinator.scheduler.execution;
 
+import java.util.TreeSet;
 import dev.waybill.coordinator.cluster.Metric;
 import dev.waybill.coordinator.planning.ExecutablePlan;
 import dev.waybill.coordinator.planning.PlannedStage;
@@ -55,9 +56,34 @@ final class QueryStages {
     return consumers.values();
   }
 
-  /** Returns a live view. */
-  Set<PlanStageId> getStageIds() {
-    return consumers.keySet();
+  /** Returns the stages that a revision must keep: the started ones, and those that they await. */
+  Set<PlanStageId> findFixedStageIds() {
+    Set<PlanStageId> stageIds = new TreeSet<>(consumers.keySet());
+    for (PlannedStage planned : query.getPlan().stages().reversed()) {
+      if (stageIds.contains(planned.getId())) {
+        stageIds.addAll(planned.inputStageIds());
+        stageIds.addAll(planned.stage().awaitedStageIds());
+      }
+    }
+    return stageIds;
+  }
+
+  boolean isBound(PlannedStage planned) {
+    return findStage(planned.getId()) != null;
+  }
+
+  boolean hasCompletedOnce(PlanStageId stageId) {
+    StageExecution stage = findStage(stageId);
+    return stage != null && stage.outputs.hasPublishedVersion();
+  }
+
+  boolean isReleased(PlanStageId stageId) {
+    return hasCompletedOnce(stageId) && getStage(stageId).outputs.getOutputCount() == 0;
+  }
+
+  boolean isSealed(PlanStageId stageId) {
+    StageExecution stage = findStage(stageId);
+    return stage != null && stage.findTotals() != null;
   }
 
   @Nullable StageExecution findStage(PlanStageId stageId) {

@@ -111,6 +111,11 @@ public final class WorkerState {
     return registration.getCacheId();
   }
 
+  /** Returns "" if the worker has no zone, or has not registered with this leader. */
+  public String getZone() {
+    return registration.getZone();
+  }
+
   public String getCrashReportId() {
     return registration.getCrashReportId();
   }
@@ -172,6 +177,11 @@ public final class WorkerState {
     if (membership == Membership.ATTACHED) {
       membership = hasTimedOut ? Membership.DETACHED : nextMembership;
     }
+  }
+
+  /** Gives the worker a whole timeout from now. */
+  void postponeRemoval(long nowMillis) {
+    removalDeadlineMillis = nowMillis + timeoutMillis;
   }
 
   void onRemoval() {
