@@ -1,5 +1,7 @@
 package dev.waybill.protocol;
 
+import dev.waybill.metadata.StageId;
+import dev.waybill.protocol.message.TaskReport;
 import dev.waybill.common.io.FileSplit;
 import dev.waybill.protocol.message.Split;
 import dev.waybill.protocol.message.TaskLaunch;
@@ -43,6 +45,10 @@ public final class TaskMessages {
       previousUri = split.uri();
     }
     return launch.addAllSplitAttributes(attributeIndexes.keySet()).build();
+  }
+
+  public static AttemptId decodeAttemptId(TaskReport report) {
+    return new AttemptId(new StageId(report.getStageId()), report.getTaskIndex(), report.getAttempt());
   }
 
   public static TaskInput decodeInput(TaskLaunch launch) {

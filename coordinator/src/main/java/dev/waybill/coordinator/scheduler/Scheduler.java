@@ -348,8 +348,12 @@ public final class Scheduler implements ConnectionListener {
         profiler.onHeartbeat(worker, heartbeat);
         slowSources.recordHeartbeat(worker, heartbeat);
         heartbeat.getRunningTasksList().forEach(report -> outcomes.handleProgress(worker, report));
+        boolean startsDraining = heartbeat.getIsDraining() && !worker.getHeartbeat().getIsDraining();
         workers.handleHeartbeat(
             channel, worker, heartbeat, heartbeat.getIsDraining() && tryDrain(worker));
+        if (startsDraining) {
+          balancer.withdrawQueuedTasks(worker);
+        }
         outcomes.handleWaits(worker, heartbeat);
       }
       case REGISTRATION, BODY_NOT_SET -> workers.closeChannel(channel);

@@ -1,5 +1,6 @@
 package dev.waybill.coordinator.simulation;
 
+import dev.waybill.protocol.StoreKeys;
 import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.error.WaybillException;
 import dev.waybill.coordinator.query.QueryError;
@@ -27,8 +28,8 @@ final class RandomFaults {
     STAGES,
     BUCKETS,
     JOINED_BUCKETS,
-    STORED_BUCKETS
-  }
+    STORED_BUCKETS,
+ UPLOADED_OUTPUTS }
 
   private enum Fault {
     CRASH_WORKER,
@@ -88,9 +89,13 @@ final class RandomFaults {
                     case STAGES -> SyntheticQuery.createOverlapping(seed, events.random);
                     case BUCKETS -> SyntheticQuery.createBucketReader(seed, events.random);
                     case JOINED_BUCKETS -> SyntheticQuery.createBucketJoin(seed, events.random);
-                    case STORED_BUCKETS ->
+                    case UPLOADED_OUTPUTS -> (events.random.nextBoolean() ? SyntheticQuery.createRandom(events.random) : SyntheticQuery.createBucketJoin(seed, events.random)).uploadOutputs();
+case STORED_BUCKETS ->
                         SyntheticQuery.createBucketReader(seed, events.random).storeBuckets();
                   }));
+    }
+    if (sharing == Sharing.UPLOADED_OUTPUTS) {
+      events.schedule(random.nextInt(2 * FAULT_PERIOD_MILLIS), () -> cluster.store.listKeys(StoreKeys.OUTPUTS_DIRECTORY).stream().filter(_ -> events.random.nextBoolean()).forEach(cluster.store.objects::remove));
     }
     if (sharing == Sharing.STORED_BUCKETS) {
       events.schedule(random.nextInt(2 * FAULT_PERIOD_MILLIS), cluster.storedBuckets::clear);

@@ -269,6 +269,7 @@ final class SimulatedCluster {
     }
     List<Object> leaks = new ArrayList<>(store.listKeys(StoreKeys.RESULTS_DIRECTORY));
     leaks.removeAll(new HashSet<>(getSavedKeys()));
+ leaks.addAll(store.listKeys(StoreKeys.OUTPUTS_DIRECTORY));
     workersByHost.values().stream()
         .filter(worker ->
             worker.process.isAlive()

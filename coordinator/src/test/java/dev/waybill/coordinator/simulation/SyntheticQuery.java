@@ -184,6 +184,11 @@ final class SyntheticQuery {
     return query;
   }
 
+  SyntheticQuery uploadOutputs() {
+    settings.put("shuffle.upload", "true");
+    return this;
+  }
+
   SyntheticQuery storeBuckets() {
     settings.put("reuse.store_buckets", "true");
     return this;

@@ -27,7 +27,7 @@ class WorkerReplacementTest extends EventLakeFixture {
   @CsvSource({"true, false", "false, false", "auto, true"})
   void answersCorrectly(String uploadPolicy, boolean drains) {
     var random = new Random(1);
-    Map<String, String> settings = Map.of("shuffle.upload", uploadPolicy, "shuffle.partitions", "300", "shuffle.coalesce", "false", "join.broadcast", "false", "reuse.buckets", "false");
+    Map<String, String> settings = Map.of("shuffle.upload", uploadPolicy, "shuffle.partitions", "1500", "shuffle.coalesce", "false", "join.broadcast", "false", "reuse.buckets", "false");
     Metric expectedEffect = uploadPolicy.equals("false") ? Metric.OUTPUTS_LOST : Metric.OUTPUTS_MOVED_TO_STORE;
 
     for (int round = 0; round < MAX_ROUND_COUNT && getMetric(expectedEffect) == 0; round++) {

@@ -1,5 +1,9 @@
 package dev.waybill.coordinator.scheduler.dispatch;
 
+import dev.waybill.protocol.AttemptId;
+import java.util.stream.Collectors;
+import java.util.Set;
+import dev.waybill.protocol.TaskMessages;
 import com.google.common.collect.Iterables;
 import dev.waybill.coordinator.cluster.Metric;
 import dev.waybill.coordinator.planning.ScanLayout;
@@ -65,6 +69,19 @@ public final class TaskBalancer {
           .toList()
           .forEach(launcher::withdrawAttempt);
     }
+  }
+
+  /** Withdraws the attempts that a worker has not started when it begins to drain. */
+  public void withdrawQueuedTasks(WorkerState worker) {
+    if (pool.findLeastLoadedMatch(candidate -> candidate != worker) == null) {
+      return;
+    }
+    Set<AttemptId> runningIds = worker.getHeartbeat().getRunningTasksList().stream().map(TaskMessages::decodeAttemptId).collect(Collectors.toSet());
+    launcher.getAttempts(worker).values().stream()
+        .skip(worker.entry.slotCount())
+        .filter(attempt -> !runningIds.contains(attempt.id()))
+        .toList()
+        .forEach(launcher::withdrawAttempt);
   }
 
   /** Gives idle slots a second attempt of tasks that are slow or on an unresponsive worker. */

@@ -1,5 +1,6 @@
 package dev.waybill.coordinator.scheduler.dispatch;
 
+import dev.waybill.protocol.TaskMessages;
 import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.error.WaybillException;
 import dev.waybill.coordinator.cluster.Metric;
@@ -171,8 +172,7 @@ public final class TaskOutcomeHandler {
     return launcher
         .getAttempts(worker)
         .get(
-            new AttemptId(
-                new StageId(report.getStageId()), report.getTaskIndex(), report.getAttempt()));
+            TaskMessages.decodeAttemptId(report));
   }
 
   private void endFailedAttempt(Attempt attempt) {
@@ -243,7 +243,9 @@ public final class TaskOutcomeHandler {
         ErrorCode.RETRIES_EXHAUSTED,
         failure.getMessage());
     WorkerState source = workers.findWorker(sourceId);
-    if (failure.getIsOutputLost()) {
+    if (failure.getIsOutputLost() && source == null) {
+      context.addToCounter(Metric.OUTPUTS_LOST, input.discardOutputs(input.outputs.abandonStore()));
+    } else if (failure.getIsOutputLost()) {
       context.addToCounter(
           Metric.OUTPUTS_LOST,
           input.discardOutputs(

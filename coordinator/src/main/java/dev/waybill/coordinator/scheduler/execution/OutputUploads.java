@@ -106,6 +106,9 @@ public final class OutputUploads {
       deleteDirectory(stageId);
     } else {
       stage.outputs.acceptUpload(worker.getId(), reply);
+      if (worker.getHeartbeat().getIsDraining()) {
+        stage.moveOutputsToStore(id -> id == worker.getId());
+      }
     }
   }
 

@@ -53,6 +53,7 @@ public final class StageOutputs {
   private int outputCount;
   private @Nullable PublishedTable publishedTable;
   private boolean isPublished;
+  private boolean isStoreAbandoned;
 
   StageOutputs(StageId stageId, int taskCount, int partitionCount) {
     this.stageId = stageId;
@@ -146,7 +147,7 @@ public final class StageOutputs {
 
   /** Returns the number of outputs whose upload was not requested. */
   public int countUploadCandidates() {
-    return outputCount - requestedTasks.cardinality();
+    return isStoreAbandoned ? 0 : outputCount - requestedTasks.cardinality();
   }
 
   /** Returns one request per selected worker for those outputs, and records them as requested. */
@@ -178,9 +179,19 @@ public final class StageOutputs {
                   && writer.workerId() == workerId
                   && attempts[upload.getMapIndexes(index)] == upload.getAttempts(index);
             });
-    if (isCurrent) {
+    if (isCurrent && !isStoreAbandoned) {
       upload.getMapIndexesList().forEach(storedTasks::set);
     }
+  }
+
+  /**
+   * Stops using the store after a reader could not, because its other objects would probably fail
+   * too. Returns the tasks whose outputs are only there.
+   */
+  public IntStream abandonStore() {
+    isStoreAbandoned = true;
+    storedTasks.clear();
+    return findOutputsOn(holderId -> holderId < 0);
   }
 
   /** Allows new requests for the uploads whose replies were lost with a connection. */

@@ -1,0 +1,73 @@
+package dev.waybill.coordinator.simulation;
+
+import org.junit.jupiter.params.provider.CsvSource;
+import java.time.Duration;
+import dev.waybill.coordinator.cluster.Metric;
+import org.junit.jupiter.params.ParameterizedTest;
+import dev.waybill.coordinator.scheduler.context.SchedulerOptions;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.provider.ValueSource;
+import static org.assertj.core.api.Assertions.assertThat;
+import dev.waybill.coordinator.simulation.SyntheticQuery.Volume;
+
+/** Copies of shuffle outputs in the store. Each client compares its result with the reference. */
+class OutputUploadTest {
+  private static final int TASK_COUNT = 16;
+
+  @Test
+  void preservesInvariantsUnderRandomFaults() {
+    SimulationTest.verifyInvariants(RandomFaults.Sharing.UPLOADED_OUTPUTS);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void recomputesNoUploadedOutputAfterALossAndAFailover(boolean isSealed) {
+    SimulatedCluster cluster = startCluster(SchedulerOptions.DEFAULTS);
+    SimulatedClient client = cluster.submitQuery(SyntheticQuery.createChain(2, TASK_COUNT, Volume.LARGE).uploadOutputs());
+    cluster.runUntil(() -> cluster.getCompletedTasks(0).size() == (isSealed ? TASK_COUNT : 4));
+    cluster.events.runFor(2000);
+
+    cluster.getWorker("worker-1").process.crash();
+    cluster.events.runFor(4000);
+    assertThat(cluster.getMetric(Metric.OUTPUTS_MOVED_TO_STORE)).isEqualTo(isSealed ? 4 : 1);
+    cluster.restartCoordinator(cluster.coordinators.indexOf(cluster.findLeader()));
+    cluster.awaitSuccess(client);
+
+    assertThat(cluster.getCompletedTasks(0)).hasSize(TASK_COUNT);
+    cluster.awaitCleanup();
+  }
+
+  @Test
+  void drainsAWorkerLongBeforeItsOutputsAreConsumed() {
+    SimulatedCluster cluster = startCluster(SchedulerOptions.DEFAULTS);
+    SimulatedClient client = cluster.submitQuery(SyntheticQuery.createChain(2, TASK_COUNT, Volume.LARGE));
+    cluster.runUntil(() -> cluster.getCompletedTasks(0).size() == 4);
+    SimulatedWorker worker = cluster.getWorker("worker-1");
+
+    cluster.runUntil(worker.session.startDraining()::isDone);
+    assertThat(cluster.getCompletedTasks(1)).isEmpty();
+    worker.process.crash();
+    cluster.awaitSuccess(client);
+
+    assertThat(cluster.getCompletedTasks(0)).hasSize(TASK_COUNT);
+    assertThat(cluster.getMetric(Metric.TASKS_FAILED)).isZero();
+    cluster.awaitCleanup();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, TINY, false", "7200, TINY, true", "7200, LARGE, false"})
+  void uploadsOnlyWhatIsCheaperThanItsExpectedRecomputation(long lifetimeSeconds, Volume volume, boolean isUploadExpected) {
+    SimulatedCluster cluster = startCluster(SchedulerOptions.DEFAULTS.withWorkerLifetime(lifetimeSeconds == 0 ? null : Duration.ofSeconds(lifetimeSeconds)));
+
+    cluster.awaitSuccess(cluster.submitQuery(SyntheticQuery.createChain(2, TASK_COUNT, volume)));
+
+    assertThat(cluster.getMetric(Metric.SHUFFLE_UPLOADED_BYTES) > 0).isEqualTo(isUploadExpected);
+  }
+
+  private static SimulatedCluster startCluster(SchedulerOptions options) {
+    var cluster = SimulatedCluster.start(options, 4, 1);
+    cluster.taskDurationMillis = _ -> 5000;
+    cluster.reportedTaskMillis = 5000;
+    return cluster;
+  }
+}
