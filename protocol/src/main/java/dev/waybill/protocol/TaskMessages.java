@@ -1,10 +1,10 @@
 package dev.waybill.protocol;
 
-import dev.waybill.metadata.StageId;
-import dev.waybill.protocol.message.TaskReport;
 import dev.waybill.common.io.FileSplit;
+import dev.waybill.metadata.StageId;
 import dev.waybill.protocol.message.Split;
 import dev.waybill.protocol.message.TaskLaunch;
+import dev.waybill.protocol.message.TaskReport;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -48,7 +48,8 @@ public final class TaskMessages {
   }
 
   public static AttemptId decodeAttemptId(TaskReport report) {
-    return new AttemptId(new StageId(report.getStageId()), report.getTaskIndex(), report.getAttempt());
+    return new AttemptId(
+        new StageId(report.getStageId()), report.getTaskIndex(), report.getAttempt());
   }
 
   public static TaskInput decodeInput(TaskLaunch launch) {

@@ -1,16 +1,18 @@
 package dev.waybill.worker;
 
-import java.util.function.LongSupplier;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 
 /**
  * Decides which waiting query may take the thread of a running task. The more time a query has used
- * on this worker, the older that task must be, so long queries lose little work to each other. While long tasks end by themselves, as in a batch, a query waits for such an end instead. Not thread-safe.
+ * on this worker, the older that task must be, so long queries lose little work to each other.
+ * While long tasks end by themselves, as in a batch, a query waits for such an end instead. Not
+ * thread-safe.
  */
 final class PreemptionPolicy {
   private static final long MIN_TASK_AGE_NANOS = TimeUnit.SECONDS.toNanos(2);
@@ -35,7 +37,9 @@ final class PreemptionPolicy {
 
   private final LongSupplier clockNanos;
 
-  /** The duration of the longest recent task that was not preempted, as of {@link #completionNanos}. */
+  /**
+   * The duration of the longest recent task that was not preempted, as of {@link #completionNanos}.
+   */
   private long completedNanos;
 
   private long completionNanos;
@@ -46,7 +50,9 @@ final class PreemptionPolicy {
   }
 
   void recordTask(String queryId, long elapsedNanos, boolean wasPreempted) {
-    completedNanos = Math.max(getCompletedNanos(), wasPreempted ? 0 : Math.min(elapsedNanos, MAX_COMPLETED_NANOS));
+    completedNanos =
+        Math.max(
+            getCompletedNanos(), wasPreempted ? 0 : Math.min(elapsedNanos, MAX_COMPLETED_NANOS));
     completionNanos = clockNanos.getAsLong();
     Usage usage = getUsage(queryId);
     usagesByQueryId.putLast(
@@ -65,15 +71,17 @@ final class PreemptionPolicy {
 
   /** Returns the query, if any, that replaces a task of the age {@code taskAgeNanos}. */
   Optional<String> selectQuery(Stream<String> waitingQueryIds, long taskAgeNanos) {
-    return waitingQueryIds.filter(_ -> taskAgeNanos >= AGE_PER_COMPLETED_TIME * getCompletedNanos())
-.filter(this::allowsPreemption)
+    return waitingQueryIds
+        .filter(_ -> taskAgeNanos >= AGE_PER_COMPLETED_TIME * getCompletedNanos())
+        .filter(this::allowsPreemption)
         .min(Comparator.comparingLong(queryId -> getUsage(queryId).usedNanos()))
         .filter(queryId ->
             taskAgeNanos >= MIN_TASK_AGE_NANOS + AGE_PER_USED_TIME * getUsage(queryId).usedNanos());
   }
 
   private long getCompletedNanos() {
-    return completedNanos - (clockNanos.getAsLong() - completionNanos) / COMPLETED_TIME_DECAY_DIVISOR;
+    return completedNanos
+        - (clockNanos.getAsLong() - completionNanos) / COMPLETED_TIME_DECAY_DIVISOR;
   }
 
   private Usage getUsage(String queryId) {

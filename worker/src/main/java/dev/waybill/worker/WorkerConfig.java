@@ -35,7 +35,8 @@ public record WorkerConfig(
     long cacheBytes,
     TransportSecurity security,
     String buildId,
-    @Nullable Path fetchLogFile, String zone) {
+    @Nullable Path fetchLogFile,
+    String zone) {
   public static final long NO_DISK_LIMIT = Long.MAX_VALUE;
 
   public WorkerConfig {
@@ -46,7 +47,34 @@ public record WorkerConfig(
   }
 
   /** Configures a worker without a zone. */
-  public WorkerConfig(List<InetSocketAddress> coordinatorAddresses, String storeUri, List<Path> dataDirectories, String bindHost, String advertisedHost, int shufflePort, int threadCount, long memoryBytes, long diskLimitBytes, long cacheBytes, TransportSecurity security, String buildId, @Nullable Path fetchLogFile) {
-    this(coordinatorAddresses, storeUri, dataDirectories, bindHost, advertisedHost, shufflePort, threadCount, memoryBytes, diskLimitBytes, cacheBytes, security, buildId, fetchLogFile, "");
+  public WorkerConfig(
+      List<InetSocketAddress> coordinatorAddresses,
+      String storeUri,
+      List<Path> dataDirectories,
+      String bindHost,
+      String advertisedHost,
+      int shufflePort,
+      int threadCount,
+      long memoryBytes,
+      long diskLimitBytes,
+      long cacheBytes,
+      TransportSecurity security,
+      String buildId,
+      @Nullable Path fetchLogFile) {
+    this(
+        coordinatorAddresses,
+        storeUri,
+        dataDirectories,
+        bindHost,
+        advertisedHost,
+        shufflePort,
+        threadCount,
+        memoryBytes,
+        diskLimitBytes,
+        cacheBytes,
+        security,
+        buildId,
+        fetchLogFile,
+        "");
   }
 }

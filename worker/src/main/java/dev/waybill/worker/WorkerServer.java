@@ -81,7 +81,8 @@ public final class WorkerServer implements AutoCloseable {
               ProcessHandle.current().pid(),
               config.dataDirectories().getFirst().toAbsolutePath().toString(),
               config.cacheBytes() == 0 ? 0 : cache.getCacheId(),
-              config.cacheBytes(), config.zone());
+              config.cacheBytes(),
+              config.zone());
       coordinator =
           resources.addResource(
               new CoordinatorClient(

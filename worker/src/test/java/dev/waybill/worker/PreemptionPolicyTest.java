@@ -1,8 +1,9 @@
 package dev.waybill.worker;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
 
 class PreemptionPolicyTest {
   private static final long SECOND = 1_000_000_000;

@@ -101,7 +101,11 @@ public final class WorkerCommand implements Callable<Integer> {
       description = "How long SIGTERM waits for queries that need this worker (default: 5m)")
   Duration drainTimeout = Duration.ofMinutes(5);
 
-  @Option(names = "--zone", paramLabel = "NAME", description = "The availability zone or rack, whose short outage discards nothing (default: none)")
+  @Option(
+      names = "--zone",
+      paramLabel = "NAME",
+      description =
+          "The availability zone or rack, whose short outage discards nothing (default: none)")
   String zone = "";
 
   @Option(
@@ -143,7 +147,8 @@ public final class WorkerCommand implements Callable<Integer> {
                 EnvironmentFingerprint.getCurrent().getDigest(),
                 recordsFetches
                     ? dataDirectory.toAbsolutePath().resolveSibling("fetches.log")
-                    : null, zone));
+                    : null,
+                zone));
     if (options.temporaryClusterDirectory == null) {
       Runtime.getRuntime().addShutdownHook(new Thread(() -> drainAndClose(worker)));
     }

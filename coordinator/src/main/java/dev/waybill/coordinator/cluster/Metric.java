@@ -18,7 +18,7 @@ public enum Metric {
   TASKS_FAILED(true, "Task attempts that failed or were lost with their worker"),
   TASKS_SPECULATED(true, "Additional attempts of slow tasks"),
   TASKS_PREEMPTED(true, "Attempts that a worker ended to give their thread to another query"),
- TASKS_REBALANCED(true, "Queued attempts moved to an idle worker"),
+  TASKS_REBALANCED(true, "Queued attempts moved to an idle worker"),
   FETCH_FAILURES(true, "Task attempts that could not read a shuffle"),
   OUTPUTS_LOST(true, "Map outputs lost with a worker or to corruption"),
   OUTPUTS_MOVED_TO_STORE(true, "Map outputs whose readers switched to their copy in the store"),

@@ -348,7 +348,8 @@ public final class Scheduler implements ConnectionListener {
         profiler.onHeartbeat(worker, heartbeat);
         slowSources.recordHeartbeat(worker, heartbeat);
         heartbeat.getRunningTasksList().forEach(report -> outcomes.handleProgress(worker, report));
-        boolean startsDraining = heartbeat.getIsDraining() && !worker.getHeartbeat().getIsDraining();
+        boolean startsDraining =
+            heartbeat.getIsDraining() && !worker.getHeartbeat().getIsDraining();
         workers.handleHeartbeat(
             channel, worker, heartbeat, heartbeat.getIsDraining() && tryDrain(worker));
         if (startsDraining) {

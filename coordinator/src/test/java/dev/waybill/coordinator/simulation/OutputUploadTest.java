@@ -1,14 +1,15 @@
 package dev.waybill.coordinator.simulation;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import java.time.Duration;
-import dev.waybill.coordinator.cluster.Metric;
-import org.junit.jupiter.params.ParameterizedTest;
-import dev.waybill.coordinator.scheduler.context.SchedulerOptions;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.waybill.coordinator.cluster.Metric;
+import dev.waybill.coordinator.scheduler.context.SchedulerOptions;
 import dev.waybill.coordinator.simulation.SyntheticQuery.Volume;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Copies of shuffle outputs in the store. Each client compares its result with the reference. */
 class OutputUploadTest {
@@ -23,7 +24,9 @@ class OutputUploadTest {
   @ValueSource(booleans = {false, true})
   void recomputesNoUploadedOutputAfterALossAndAFailover(boolean isSealed) {
     SimulatedCluster cluster = startCluster(SchedulerOptions.DEFAULTS);
-    SimulatedClient client = cluster.submitQuery(SyntheticQuery.createChain(2, TASK_COUNT, Volume.LARGE).uploadOutputs());
+    SimulatedClient client =
+        cluster.submitQuery(
+            SyntheticQuery.createChain(2, TASK_COUNT, Volume.LARGE).uploadOutputs());
     cluster.runUntil(() -> cluster.getCompletedTasks(0).size() == (isSealed ? TASK_COUNT : 4));
     cluster.events.runFor(2000);
 
@@ -40,7 +43,8 @@ class OutputUploadTest {
   @Test
   void drainsAWorkerLongBeforeItsOutputsAreConsumed() {
     SimulatedCluster cluster = startCluster(SchedulerOptions.DEFAULTS);
-    SimulatedClient client = cluster.submitQuery(SyntheticQuery.createChain(2, TASK_COUNT, Volume.LARGE));
+    SimulatedClient client =
+        cluster.submitQuery(SyntheticQuery.createChain(2, TASK_COUNT, Volume.LARGE));
     cluster.runUntil(() -> cluster.getCompletedTasks(0).size() == 4);
     SimulatedWorker worker = cluster.getWorker("worker-1");
 
@@ -56,8 +60,12 @@ class OutputUploadTest {
 
   @ParameterizedTest
   @CsvSource({"0, TINY, false", "7200, TINY, true", "7200, LARGE, false"})
-  void uploadsOnlyWhatIsCheaperThanItsExpectedRecomputation(long lifetimeSeconds, Volume volume, boolean isUploadExpected) {
-    SimulatedCluster cluster = startCluster(SchedulerOptions.DEFAULTS.withWorkerLifetime(lifetimeSeconds == 0 ? null : Duration.ofSeconds(lifetimeSeconds)));
+  void uploadsOnlyWhatIsCheaperThanItsExpectedRecomputation(
+      long lifetimeSeconds, Volume volume, boolean isUploadExpected) {
+    SimulatedCluster cluster =
+        startCluster(
+            SchedulerOptions.DEFAULTS.withWorkerLifetime(
+                lifetimeSeconds == 0 ? null : Duration.ofSeconds(lifetimeSeconds)));
 
     cluster.awaitSuccess(cluster.submitQuery(SyntheticQuery.createChain(2, TASK_COUNT, volume)));
 

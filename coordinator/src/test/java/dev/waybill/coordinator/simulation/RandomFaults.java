@@ -1,10 +1,10 @@
 package dev.waybill.coordinator.simulation;
 
-import dev.waybill.protocol.StoreKeys;
 import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.error.WaybillException;
 import dev.waybill.coordinator.query.QueryError;
 import dev.waybill.coordinator.scheduler.context.SchedulerOptions;
+import dev.waybill.protocol.StoreKeys;
 import dev.waybill.protocol.worker.TaskOutcome;
 import java.time.Duration;
 import java.util.EnumSet;
@@ -29,7 +29,8 @@ final class RandomFaults {
     BUCKETS,
     JOINED_BUCKETS,
     STORED_BUCKETS,
- UPLOADED_OUTPUTS }
+    UPLOADED_OUTPUTS
+  }
 
   private enum Fault {
     CRASH_WORKER,
@@ -89,13 +90,22 @@ final class RandomFaults {
                     case STAGES -> SyntheticQuery.createOverlapping(seed, events.random);
                     case BUCKETS -> SyntheticQuery.createBucketReader(seed, events.random);
                     case JOINED_BUCKETS -> SyntheticQuery.createBucketJoin(seed, events.random);
-                    case UPLOADED_OUTPUTS -> (events.random.nextBoolean() ? SyntheticQuery.createRandom(events.random) : SyntheticQuery.createBucketJoin(seed, events.random)).uploadOutputs();
-case STORED_BUCKETS ->
+                    case UPLOADED_OUTPUTS ->
+                        (events.random.nextBoolean()
+                                ? SyntheticQuery.createRandom(events.random)
+                                : SyntheticQuery.createBucketJoin(seed, events.random))
+                            .uploadOutputs();
+                    case STORED_BUCKETS ->
                         SyntheticQuery.createBucketReader(seed, events.random).storeBuckets();
                   }));
     }
     if (sharing == Sharing.UPLOADED_OUTPUTS) {
-      events.schedule(random.nextInt(2 * FAULT_PERIOD_MILLIS), () -> cluster.store.listKeys(StoreKeys.OUTPUTS_DIRECTORY).stream().filter(_ -> events.random.nextBoolean()).forEach(cluster.store.objects::remove));
+      events.schedule(
+          random.nextInt(2 * FAULT_PERIOD_MILLIS),
+          () ->
+              cluster.store.listKeys(StoreKeys.OUTPUTS_DIRECTORY).stream()
+                  .filter(_ -> events.random.nextBoolean())
+                  .forEach(cluster.store.objects::remove));
     }
     if (sharing == Sharing.STORED_BUCKETS) {
       events.schedule(random.nextInt(2 * FAULT_PERIOD_MILLIS), cluster.storedBuckets::clear);

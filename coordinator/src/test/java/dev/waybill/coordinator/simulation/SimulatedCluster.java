@@ -1,6 +1,5 @@
 package dev.waybill.coordinator.simulation;
 
-import java.util.function.UnaryOperator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.HashMultimap;
@@ -33,6 +32,7 @@ import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;
+import java.util.function.UnaryOperator;
 
 /**
  * Coordinators, workers, clients, a network and a store on one thread and one seed. A fault test
@@ -269,7 +269,7 @@ final class SimulatedCluster {
     }
     List<Object> leaks = new ArrayList<>(store.listKeys(StoreKeys.RESULTS_DIRECTORY));
     leaks.removeAll(new HashSet<>(getSavedKeys()));
- leaks.addAll(store.listKeys(StoreKeys.OUTPUTS_DIRECTORY));
+    leaks.addAll(store.listKeys(StoreKeys.OUTPUTS_DIRECTORY));
     workersByHost.values().stream()
         .filter(worker ->
             worker.process.isAlive()

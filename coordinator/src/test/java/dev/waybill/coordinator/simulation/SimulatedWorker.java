@@ -155,7 +155,8 @@ final class SimulatedWorker implements WorkerBackend {
                 events.random.nextInt(1 << 22),
                 "",
                 cluster.hasTableCaches ? host.hashCode() : 0,
-                1 << 30, cluster.zoneOfHost.apply(host)),
+                1 << 30,
+                cluster.zoneOfHost.apply(host)),
             this,
             process);
     process.execute(this::maintainConnections);

@@ -1,18 +1,19 @@
 package dev.waybill.coordinator.simulation;
 
-import java.util.ArrayList;
-import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.params.provider.CsvSource;
-import java.util.stream.IntStream;
-import java.util.List;
-import dev.waybill.coordinator.cluster.Metric;
-import org.junit.jupiter.params.ParameterizedTest;
-import dev.waybill.coordinator.scheduler.context.SchedulerOptions;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
-import dev.waybill.coordinator.simulation.SyntheticQuery.Volume;
+
 import com.google.common.collect.Lists;
+import dev.waybill.coordinator.cluster.Metric;
+import dev.waybill.coordinator.scheduler.context.SchedulerOptions;
+import dev.waybill.coordinator.simulation.SyntheticQuery.Volume;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Nine workers in three zones. Times are simulated. */
 class ZoneTest {
@@ -51,7 +52,9 @@ class ZoneTest {
 
   @Test
   void removesTheKilledWorkersOfAZoneAtOnce() {
-    cluster.getWorkers().stream().filter(worker -> getZone(worker.process.host).equals("0")).forEach(worker -> worker.process.crash());
+    cluster.getWorkers().stream()
+        .filter(worker -> getZone(worker.process.host).equals("0"))
+        .forEach(worker -> worker.process.crash());
 
     cluster.events.runFor(2000);
 
@@ -64,7 +67,9 @@ class ZoneTest {
 
     cluster.awaitSuccess(cluster.submitQuery(SyntheticQuery.createChain(2, 9, Volume.LARGE)));
 
-    assertThat(cluster.getCompletedTasks(0)).filteredOn(task -> task.getId().attempt() > 0).isNotEmpty()
+    assertThat(cluster.getCompletedTasks(0))
+        .filteredOn(task -> task.getId().attempt() > 0)
+        .isNotEmpty()
         .noneMatch(task -> getZone(task.worker().process.host).equals("0"));
   }
 
@@ -72,7 +77,8 @@ class ZoneTest {
     SimulatedClient client = cluster.submitQuery(SyntheticQuery.createChain(2, 27, Volume.LARGE));
     cluster.runUntil(() -> cluster.getMetric(Metric.TABLE_SERIALIZATIONS) == 1);
     cluster.events.runFor(500);
-    List<String> hosts = new ArrayList<>(Lists.transform(cluster.getWorkers(), worker -> worker.process.host));
+    List<String> hosts =
+        new ArrayList<>(Lists.transform(cluster.getWorkers(), worker -> worker.process.host));
     List<String> zoneHosts = hosts.stream().filter(host -> getZone(host).equals("0")).toList();
     hosts.removeAll(zoneHosts);
     if (!isLeaderReachable) {

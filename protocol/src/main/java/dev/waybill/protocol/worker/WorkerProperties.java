@@ -18,9 +18,29 @@ public record WorkerProperties(
     long processId,
     String dataDirectory,
     long cacheId,
-    long cacheBytes, String zone) {
+    long cacheBytes,
+    String zone) {
   /** Describes a worker without a zone. */
-  public WorkerProperties(String host, int shufflePort, int slotCount, long memoryBytes, String buildId, long processId, String dataDirectory, long cacheId, long cacheBytes) {
-    this(host, shufflePort, slotCount, memoryBytes, buildId, processId, dataDirectory, cacheId, cacheBytes, "");
+  public WorkerProperties(
+      String host,
+      int shufflePort,
+      int slotCount,
+      long memoryBytes,
+      String buildId,
+      long processId,
+      String dataDirectory,
+      long cacheId,
+      long cacheBytes) {
+    this(
+        host,
+        shufflePort,
+        slotCount,
+        memoryBytes,
+        buildId,
+        processId,
+        dataDirectory,
+        cacheId,
+        cacheBytes,
+        "");
   }
 }

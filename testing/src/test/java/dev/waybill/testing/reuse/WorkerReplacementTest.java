@@ -1,17 +1,18 @@
 package dev.waybill.testing.reuse;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import java.util.Map;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.waybill.coordinator.cluster.Metric;
-import dev.waybill.storage.store.ObjectStore;
-import dev.waybill.storage.store.ObjectStores;
-import org.junit.jupiter.params.ParameterizedTest;
-import dev.waybill.testing.Polling;
-import java.util.Random;
 import dev.waybill.coordinator.query.RunInfo;
 import dev.waybill.protocol.StoreKeys;
+import dev.waybill.storage.store.ObjectStore;
+import dev.waybill.storage.store.ObjectStores;
+import dev.waybill.testing.Polling;
 import dev.waybill.worker.WorkerServer;
-import static org.assertj.core.api.Assertions.assertThat;
+import java.util.Map;
+import java.util.Random;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Replaces workers while a run has live shuffles, and compares the answers with DuckDB's. */
 class WorkerReplacementTest extends EventLakeFixture {
@@ -27,16 +28,33 @@ class WorkerReplacementTest extends EventLakeFixture {
   @CsvSource({"true, false", "false, false", "auto, true"})
   void answersCorrectly(String uploadPolicy, boolean drains) {
     var random = new Random(1);
-    Map<String, String> settings = Map.of("shuffle.upload", uploadPolicy, "shuffle.partitions", "1500", "shuffle.coalesce", "false", "join.broadcast", "false", "reuse.buckets", "false");
-    Metric expectedEffect = uploadPolicy.equals("false") ? Metric.OUTPUTS_LOST : Metric.OUTPUTS_MOVED_TO_STORE;
+    Map<String, String> settings =
+        Map.of(
+            "shuffle.upload",
+            uploadPolicy,
+            "shuffle.partitions",
+            "1500",
+            "shuffle.coalesce",
+            "false",
+            "join.broadcast",
+            "false",
+            "reuse.buckets",
+            "false");
+    Metric expectedEffect =
+        uploadPolicy.equals("false") ? Metric.OUTPUTS_LOST : Metric.OUTPUTS_MOVED_TO_STORE;
 
     for (int round = 0; round < MAX_ROUND_COUNT && getMetric(expectedEffect) == 0; round++) {
       long uploadedBytes = getMetric(Metric.SHUFFLE_UPLOADED_BYTES);
       long launchCount = getMetric(Metric.TASKS_LAUNCHED);
       long runCount = countEndedRuns();
       RunInfo run = submitRun(settings, QUERIES);
-      Polling.waitUntil("the run has progressed", () -> countEndedRuns() > runCount
-          || (uploadPolicy.equals("true") ? getMetric(Metric.SHUFFLE_UPLOADED_BYTES) > uploadedBytes : getMetric(Metric.TASKS_LAUNCHED) > launchCount + 100));
+      Polling.waitUntil(
+          "the run has progressed",
+          () ->
+              countEndedRuns() > runCount
+                  || (uploadPolicy.equals("true")
+                      ? getMetric(Metric.SHUFFLE_UPLOADED_BYTES) > uploadedBytes
+                      : getMetric(Metric.TASKS_LAUNCHED) > launchCount + 100));
       WorkerServer worker = cluster.getWorkers().get(random.nextInt(2));
       if (drains) {
         worker.startDraining().join();
@@ -44,7 +62,8 @@ class WorkerReplacementTest extends EventLakeFixture {
       cluster.removeWorker(worker);
       cluster.addWorker(2, 512L << 20);
 
-      assertThat(awaitAndCompare(run, QUERIES).statements()).allMatch(statement -> statement.error() == null);
+      assertThat(awaitAndCompare(run, QUERIES).statements())
+          .allMatch(statement -> statement.error() == null);
     }
 
     assertThat(getMetric(expectedEffect)).isPositive();
@@ -53,7 +72,8 @@ class WorkerReplacementTest extends EventLakeFixture {
       assertThat(getMetric(Metric.SHUFFLE_UPLOADED_BYTES)).isZero();
     }
     if (drains) {
-      Polling.waitUntil("the copies are deleted", () -> store.listObjects(StoreKeys.OUTPUTS_DIRECTORY).isEmpty());
+      Polling.waitUntil(
+          "the copies are deleted", () -> store.listObjects(StoreKeys.OUTPUTS_DIRECTORY).isEmpty());
     }
   }
 

@@ -69,7 +69,9 @@ public final class SuspectSources {
       // That repeats no work, so it needs no delay.
       input.moveOutputsToStore(suspicionStartMillisByWorkerId::containsKey);
     }
-    if (isReplaceable(sourceId) && startMillis != null && input.outputs.hasOutputOn(sourceId)
+    if (isReplaceable(sourceId)
+        && startMillis != null
+        && input.outputs.hasOutputOn(sourceId)
         && context.getTickMillis() - startMillis
             >= Math.max(MIN_SUSPICION_MILLIS, estimateReleasedInputMillis(input))) {
       // The readers would wait for the other suspects next.
@@ -109,7 +111,9 @@ public final class SuspectSources {
 
   private boolean isReplaceable(int workerId) {
     WorkerState worker = workers.findWorker(workerId);
-    return worker != null && suspicionStartMillisByWorkerId.containsKey(workerId) && !workers.isInZoneOutage(worker);
+    return worker != null
+        && suspicionStartMillisByWorkerId.containsKey(workerId)
+        && !workers.isInZoneOutage(worker);
   }
 
   private boolean isTrusted(int workerId) {

@@ -1,9 +1,5 @@
 package dev.waybill.coordinator.scheduler.dispatch;
 
-import dev.waybill.protocol.AttemptId;
-import java.util.stream.Collectors;
-import java.util.Set;
-import dev.waybill.protocol.TaskMessages;
 import com.google.common.collect.Iterables;
 import dev.waybill.coordinator.cluster.Metric;
 import dev.waybill.coordinator.planning.ScanLayout;
@@ -16,11 +12,15 @@ import dev.waybill.coordinator.scheduler.stage.StageExecution;
 import dev.waybill.coordinator.scheduler.stage.TaskLauncher;
 import dev.waybill.coordinator.scheduler.worker.WorkerPool;
 import dev.waybill.coordinator.scheduler.worker.WorkerState;
+import dev.waybill.protocol.AttemptId;
+import dev.waybill.protocol.TaskMessages;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -76,7 +76,10 @@ public final class TaskBalancer {
     if (pool.findLeastLoadedMatch(candidate -> candidate != worker) == null) {
       return;
     }
-    Set<AttemptId> runningIds = worker.getHeartbeat().getRunningTasksList().stream().map(TaskMessages::decodeAttemptId).collect(Collectors.toSet());
+    Set<AttemptId> runningIds =
+        worker.getHeartbeat().getRunningTasksList().stream()
+            .map(TaskMessages::decodeAttemptId)
+            .collect(Collectors.toSet());
     launcher.getAttempts(worker).values().stream()
         .skip(worker.entry.slotCount())
         .filter(attempt -> !runningIds.contains(attempt.id()))
@@ -123,7 +126,8 @@ public final class TaskBalancer {
           return;
         }
         WorkerState idleWorker =
-            findIdleWorker(launcher.getAttempts(busyWorker).lastEntry().getValue().stage(), _ -> true);
+            findIdleWorker(
+                launcher.getAttempts(busyWorker).lastEntry().getValue().stage(), _ -> true);
         if (idleWorker == null || !moveLastLaunch(busyWorker, idleWorker, isMovable)) {
           break;
         }
@@ -193,8 +197,13 @@ public final class TaskBalancer {
   /** Prefers another zone, because the cause of the delay may be the zone's. */
   private @Nullable WorkerState findSecondWorker(Attempt attempt) {
     String zone = attempt.worker().getZone();
-    WorkerState remoteWorker = zone.isEmpty() ? null : findIdleWorker(attempt.stage(), worker -> !worker.getZone().equals(zone));
-    return remoteWorker != null ? remoteWorker : findIdleWorker(attempt.stage(), worker -> worker != attempt.worker());
+    WorkerState remoteWorker =
+        zone.isEmpty()
+            ? null
+            : findIdleWorker(attempt.stage(), worker -> !worker.getZone().equals(zone));
+    return remoteWorker != null
+        ? remoteWorker
+        : findIdleWorker(attempt.stage(), worker -> worker != attempt.worker());
   }
 
   private boolean isStraggler(Attempt attempt) {

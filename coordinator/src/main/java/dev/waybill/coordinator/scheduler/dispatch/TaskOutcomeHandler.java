@@ -1,6 +1,5 @@
 package dev.waybill.coordinator.scheduler.dispatch;
 
-import dev.waybill.protocol.TaskMessages;
 import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.error.WaybillException;
 import dev.waybill.coordinator.cluster.Metric;
@@ -19,7 +18,7 @@ import dev.waybill.coordinator.scheduler.stage.TaskLauncher;
 import dev.waybill.coordinator.scheduler.worker.WorkerRegistry;
 import dev.waybill.coordinator.scheduler.worker.WorkerState;
 import dev.waybill.metadata.StageId;
-import dev.waybill.protocol.AttemptId;
+import dev.waybill.protocol.TaskMessages;
 import dev.waybill.protocol.message.Heartbeat;
 import dev.waybill.protocol.message.TaskReport;
 import java.util.Arrays;
@@ -86,7 +85,7 @@ public final class TaskOutcomeHandler {
       return;
     }
     if (report.getIsPreempted()) {
- context.addToCounter(Metric.TASKS_PREEMPTED, 1);
+      context.addToCounter(Metric.TASKS_PREEMPTED, 1);
       cancelAttempts(List.of(attempt));
       return;
     }
@@ -169,10 +168,7 @@ public final class TaskOutcomeHandler {
   }
 
   private @Nullable Attempt findAttempt(WorkerState worker, TaskReport report) {
-    return launcher
-        .getAttempts(worker)
-        .get(
-            TaskMessages.decodeAttemptId(report));
+    return launcher.getAttempts(worker).get(TaskMessages.decodeAttemptId(report));
   }
 
   private void endFailedAttempt(Attempt attempt) {

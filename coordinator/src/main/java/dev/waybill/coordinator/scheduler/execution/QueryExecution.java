@@ -4,12 +4,9 @@ import dev.waybill.common.error.WaybillException;
 import dev.waybill.common.id.QueryId;
 import dev.waybill.common.setting.QuerySettings;
 import dev.waybill.common.thread.Cancellation;
-import dev.waybill.coordinator.cluster.Metric;
 import dev.waybill.coordinator.planning.ExecutablePlan;
 import dev.waybill.coordinator.planning.InputTable;
 import dev.waybill.coordinator.planning.PlannedStage;
-import dev.waybill.coordinator.planning.ScanLayout;
-import dev.waybill.coordinator.query.StageInfo;
 import dev.waybill.coordinator.record.InputSnapshot;
 import dev.waybill.coordinator.record.LogRecord;
 import dev.waybill.coordinator.record.SavedResult;
@@ -24,18 +21,14 @@ import dev.waybill.coordinator.scheduler.worker.WorkerRegistry;
 import dev.waybill.coordinator.state.QueryRecords;
 import dev.waybill.plan.node.BucketSource;
 import dev.waybill.plan.node.PlanStageId;
-import dev.waybill.plan.node.Scan;
 import dev.waybill.plan.stage.StageStatistics;
 import dev.waybill.sql.cost.ClusterShape;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Collections;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -113,7 +106,7 @@ public final class QueryExecution implements ConsumingQuery {
     this.scheduler = scheduler;
     poolName = plan.settings().get(QuerySettings.QUERY_POOL);
     stages = new QueryStages(this, context, workers, scheduler);
- report = new QueryReport(context, stages);
+    report = new QueryReport(context, stages);
   }
 
   /** Appends the plan and its input snapshots, which must precede the seal records. */
@@ -224,7 +217,8 @@ public final class QueryExecution implements ConsumingQuery {
 
   /** Returns whether a stage that writes a shuffle has not started. */
   boolean hasUnstartedShuffle() {
-    return plan.stages().stream().anyMatch(stage -> !stage.writesResult() && !stages.isBound(stage));
+    return plan.stages().stream()
+        .anyMatch(stage -> !stage.writesResult() && !stages.isBound(stage));
   }
 
   /** Returns whether a wave must build buckets that the query reads. */
@@ -270,8 +264,7 @@ public final class QueryExecution implements ConsumingQuery {
     while (isUpdateRequested && !hasEnded()) {
       isUpdateRequested = false;
       if (plan.record().getIsExplainAnalyze() && collectResult() != null) {
-        plan =
-            report.addAnalysisStage(plan, workers.getClusterShape());
+        plan = report.addAnalysisStage(plan, workers.getClusterShape());
       }
       if (state == State.RUNNING && isRevisionDue()) {
         state = State.REVISION_DUE;
@@ -333,8 +326,6 @@ public final class QueryExecution implements ConsumingQuery {
                     .setQueryId(queryId.value())
                     .setSummary(consumer.createSummary(context.getWallClockMillis()))));
   }
-
-  
 
   private boolean isAwaitingRevision() {
     return state == State.REVISION_DUE || state == State.REVISING;
@@ -404,18 +395,12 @@ public final class QueryExecution implements ConsumingQuery {
         allRunnableStages.stream().filter(stage -> stage.plan.readsBuckets()).toList();
   }
 
-  
-
-  
-
   private boolean canStart(PlannedStage planned) {
     return !stages.isBound(planned)
         && planned.inputStageIds().stream().allMatch(stages::isSealed)
         && planned.stage().awaitedStageIds().stream().allMatch(stages::hasCompletedOnce)
         && scheduler.fills.isFilled(planned);
   }
-
-  
 
   private boolean isRevisionDue() {
     return stages.getConsumers().stream()

@@ -1,22 +1,22 @@
 package dev.waybill.coordinator.scheduler.execution;
 
-import java.util.ArrayList;
-import dev.waybill.sql.cost.ClusterShape;
-import java.util.Collections;
-import java.util.stream.Collectors;
+import dev.waybill.coordinator.cluster.Metric;
 import dev.waybill.coordinator.planning.ExecutablePlan;
+import dev.waybill.coordinator.planning.PlannedStage;
+import dev.waybill.coordinator.planning.ScanLayout;
+import dev.waybill.coordinator.query.StageInfo;
+import dev.waybill.coordinator.record.StageSummary;
+import dev.waybill.coordinator.scheduler.context.SchedulerContext;
+import dev.waybill.coordinator.scheduler.stage.StageConsumer;
+import dev.waybill.plan.node.PlanStageId;
+import dev.waybill.plan.node.Scan;
+import dev.waybill.sql.cost.ClusterShape;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import dev.waybill.coordinator.cluster.Metric;
-import dev.waybill.plan.node.PlanStageId;
-import dev.waybill.coordinator.planning.PlannedStage;
-import dev.waybill.plan.node.Scan;
-import dev.waybill.coordinator.planning.ScanLayout;
-import dev.waybill.coordinator.scheduler.context.SchedulerContext;
-import dev.waybill.coordinator.scheduler.stage.StageConsumer;
-import dev.waybill.coordinator.query.StageInfo;
-import dev.waybill.coordinator.record.StageSummary;
+import java.util.stream.Collectors;
 
 /** Describes the stages of one query, and the waves that filled its buckets. */
 final class QueryReport {
@@ -35,7 +35,9 @@ final class QueryReport {
     fillSummaries.add(summaries);
   }
 
-  /** If only waves of other queries filled the buckets of {@code reader}, reports them as one stage. */
+  /**
+   * If only waves of other queries filled the buckets of {@code reader}, reports them as one stage.
+   */
   void onStageStarted(PlannedStage reader) {
     if (!reader.readsBuckets() || !fillSummaries.isEmpty()) {
       return;

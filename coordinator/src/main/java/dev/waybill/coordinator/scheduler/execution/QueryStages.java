@@ -1,6 +1,5 @@
 package dev.waybill.coordinator.scheduler.execution;
 
-import java.util.TreeSet;
 import dev.waybill.coordinator.cluster.Metric;
 import dev.waybill.coordinator.planning.ExecutablePlan;
 import dev.waybill.coordinator.planning.PlannedStage;
@@ -22,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 

@@ -60,7 +60,7 @@ public final class WorkerRegistry {
   private final ResignationPolicy resignation;
   private final StoreConflicts storeConflicts;
   private final LossRate lossRate;
- private final ZoneOutages zoneOutages;
+  private final ZoneOutages zoneOutages;
   private final Map<Integer, WorkerState> workersById = new LinkedHashMap<>();
 
   /** Also holds removed workers until their removal is durable. */
@@ -82,7 +82,7 @@ public final class WorkerRegistry {
     this.listener = listener;
     resignation = new ResignationPolicy(context);
     lossRate = new LossRate(context.options.workerLifetime());
- zoneOutages = new ZoneOutages(context.options.workerTimeout());
+    zoneOutages = new ZoneOutages(context.options.workerTimeout());
     storeConflicts =
         new StoreConflicts(context.environment.clusterId(), context.environment.storeOrigin());
     WorkerDirectory directory = context.state.getDirectory();
@@ -251,7 +251,7 @@ public final class WorkerRegistry {
     onStatusChanged();
     long nowMillis = context.getTickMillis();
     lossRate.advanceTime(nowMillis, workersById.size());
- zoneOutages.updateOutages(workersById.values(), nowMillis);
+    zoneOutages.updateOutages(workersById.values(), nowMillis);
     List<WorkerState> expiredWorkers =
         workersById.values().stream()
             .filter(worker -> worker.hasExpired(nowMillis))

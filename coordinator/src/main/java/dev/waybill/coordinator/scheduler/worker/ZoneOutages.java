@@ -1,14 +1,14 @@
 package dev.waybill.coordinator.scheduler.worker;
 
-import java.util.Collection;
-import java.time.Duration;
-import java.util.HashMap;
 import com.google.common.collect.HashMultiset;
-import java.util.Map;
 import com.google.common.collect.Multiset;
-import java.util.Set;
 import com.google.common.collect.Sets;
 import dev.waybill.coordinator.scheduler.worker.WorkerState.Membership;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Set;
 
 /**
  * Recognizes that a zone has lost its links: most of its workers, and at least two, are suspect
@@ -36,20 +36,28 @@ final class ZoneOutages {
         suspectZones.add(worker.getZone(), worker.isSuspect(nowMillis) ? 1 : 0);
       }
     }
-    Set<String> failedZones = Sets.filter(suspectZones.elementSet(), zone ->
-        suspectZones.count(zone) >= MIN_SUSPECT_COUNT
-            && 2 * suspectZones.count(zone) > zones.count(zone)
-            && zones.size() - zones.count(zone) > suspectZones.size() - suspectZones.count(zone));
+    Set<String> failedZones =
+        Sets.filter(
+            suspectZones.elementSet(),
+            zone ->
+                suspectZones.count(zone) >= MIN_SUSPECT_COUNT
+                    && 2 * suspectZones.count(zone) > zones.count(zone)
+                    && zones.size() - zones.count(zone)
+                        > suspectZones.size() - suspectZones.count(zone));
     startMillisByZone.keySet().retainAll(failedZones);
     failedZones.forEach(zone -> startMillisByZone.putIfAbsent(zone, nowMillis));
     if (!startMillisByZone.isEmpty()) {
-      workers.stream().filter(worker -> isAwaited(worker, nowMillis)).forEach(worker -> worker.postponeRemoval(nowMillis));
+      workers.stream()
+          .filter(worker -> isAwaited(worker, nowMillis))
+          .forEach(worker -> worker.postponeRemoval(nowMillis));
     }
   }
 
   /** Returns whether {@code worker} is expected to return with its zone. */
   boolean isAwaited(WorkerState worker, long nowMillis) {
     Long startMillis = startMillisByZone.get(worker.getZone());
-    return startMillis != null && nowMillis - startMillis < maxOutageMillis && worker.getMembership() != Membership.CLOSED_BY_WORKER;
+    return startMillis != null
+        && nowMillis - startMillis < maxOutageMillis
+        && worker.getMembership() != Membership.CLOSED_BY_WORKER;
   }
 }
