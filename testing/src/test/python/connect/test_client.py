@@ -335,6 +335,16 @@ class WriterTest(SessionTestCase):
 
         self.assertEqual(collect_rows(self.spark.table("merged")), [(1, "z"), (3, "b"), (5, "y")])
 
+    def test_reads_partition_directories_below_a_base_path(self):
+        with tempfile.TemporaryDirectory() as directory:
+            self.create_rows((1, "a"), (2, "b"), (3, "c")).write.partitionBy("day").parquet(directory + "/rows")
+            reader = self.spark.read.option("basePath", directory + "/rows/")
+
+            frame = reader.parquet(directory + "/rows/day=a", directory + "/rows/day=c/")
+
+            self.assertEqual(collect_rows(frame), [(1, "a"), (3, "c")])
+            self.assertRaises(AnalysisException, reader.parquet(directory + "/rows/day=d").collect)
+
     def test_writes_and_reads_a_path(self):
         with tempfile.TemporaryDirectory() as directory:
             self.create_rows((1, "a;b"), (2, None)).coalesce(1).write.csv(directory + "/rows", header=True, sep=";")

@@ -365,6 +365,8 @@ class EvaluationTest(SessionTestCase):
             .mapInPandas(lambda batches: batches, "id bigint"),
             "LEFT join": frame.join(other, identity(frame.id + other.other) == 2, "left"),
         }
+        self.spark.udf.register("identity", identity)
+        self.assertRaisesRegex(PySparkException, "permanent view", self.spark.sql, "CREATE VIEW v AS SELECT identity(1)")
         for feature, refused in frames.items():
             self.assertRaisesRegex(UnsupportedOperationException, feature, refused.collect)
 

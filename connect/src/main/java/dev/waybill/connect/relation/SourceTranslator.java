@@ -1,5 +1,8 @@
 package dev.waybill.connect.relation;
 
+import java.util.function.UnaryOperator;
+import java.util.regex.Pattern;
+import com.google.common.base.Splitter;
 import static dev.waybill.sql.frontend.algebra.LogicalPlans.concatenate;
 
 import dev.waybill.common.type.Field;
@@ -22,6 +25,8 @@ import org.apache.spark.connect.proto.UnresolvedTableValuedFunction;
 
 /** Translates the relations that have no input. */
 record SourceTranslator(Translation translation) {
+  private static final Pattern PARTITION_DIRECTORIES = Pattern.compile("(/\\w+=(\\*|(?!__HIVE)[\\w .+-]+))*/?");
+
   Frame translateRead(Read read) {
     if (read.getIsStreaming()) {
       throw Refusals.createUnsupported("Structured Streaming");
@@ -140,20 +145,38 @@ record SourceTranslator(Translation translation) {
       options.put(
           "schema", SchemaParser.formatColumns(SchemaParser.parseSchema(source.getSchema())));
     }
+    String basePath = options.remove("basePath");
     String arguments =
         options.entrySet().stream()
-            .map(option ->
-                ", "
-                    + SqlText.quoteName(option.getKey())
-                    + " => "
-                    + SqlText.quoteString(option.getValue()))
+            .map(option -> ", " + SqlText.quoteName(option.getKey()) + " => " + SqlText.quoteString(option.getValue()))
             .collect(Collectors.joining());
-    List<String> tables =
-        Lists.map(paths, path -> "read_files(" + SqlText.quoteString(path) + arguments + ")");
+    UnaryOperator<String> formatRead = path -> "read_files(" + SqlText.quoteString(path) + arguments + ")";
+    List<String> tables = Lists.map(paths, formatRead);
+    if (basePath != null) {
+      // A missing path is an error, not an empty partition.
+      tables.forEach(translation::describeSource);
+      tables =
+          List.of("(SELECT * FROM %s WHERE %s)".formatted(
+              formatRead.apply(basePath), String.join(" OR ", Lists.map(paths, path -> formatPartitionFilter(basePath, path)))));
+    }
     return createNamedFrame(
         tables.size() == 1
             ? tables.getFirst()
             : "(SELECT * FROM " + String.join(" UNION ALL BY NAME SELECT * FROM ", tables) + ")");
+  }
+
+  /** Returns the condition that selects the directory {@code path} among those of {@code basePath}. */
+  private static String formatPartitionFilter(String basePath, String path) {
+    String prefix = basePath.replaceFirst("/*$", "");
+    if (!path.startsWith(prefix) || !PARTITION_DIRECTORIES.matcher(path.substring(prefix.length())).matches()) {
+      throw Refusals.createUnsupported(
+          "With basePath, the path %s, which is not a plain partition directory below %s,".formatted(path, basePath));
+    }
+    return Splitter.on('/').omitEmptyStrings().splitToStream(path.substring(prefix.length()))
+        .map(directory -> directory.split("=", 2))
+        .filter(parts -> !parts[1].equals("*"))
+        .map(parts -> " AND " + SqlText.quoteName(parts[0]) + " = " + SqlText.quoteString(parts[1]))
+        .collect(Collectors.joining("", "(true", ")"));
   }
 
   private Attribute createAttribute(Field field) {

@@ -1,5 +1,6 @@
 package dev.waybill.connect.relation;
 
+import dev.waybill.sql.frontend.parser.SqlParser.CreateContext;
 import com.google.common.collect.Iterables;
 import dev.waybill.connect.type.Refusals;
 import dev.waybill.connect.type.SqlText;
@@ -44,7 +45,12 @@ public final class StatementTranslator {
 
   /** Returns a self-contained statement, in which each temporary view is a subquery. */
   public String translateStatement(StatementContext statement) {
-    return SqlText.replaceNodes(statement, this::replaceNode);
+    String sql = SqlText.replaceNodes(statement, this::replaceNode);
+    if (statement instanceof CreateContext create && create.VIEW() != null && translation.callsPython()) {
+      throw Refusals.createInvalid(
+          "INVALID_TEMP_OBJ_REFERENCE", "A permanent view cannot call a Python function of the session");
+    }
+    return sql;
   }
 
   /** The views of a query become blocks, because a chain of subqueries would nest too deeply. */
@@ -112,10 +118,7 @@ public final class StatementTranslator {
                         .getFirst()
                         .term());
           }
-          return Frame.create(
-              rows.block(),
-              Lists.map(rows.attributes(), attribute -> attribute.withQualifier(List.of())),
-              List.of(rows));
+          return Frame.create(rows.block(), rows.attributes(), List.of(rows));
         });
   }
 

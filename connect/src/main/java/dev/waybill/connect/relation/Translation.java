@@ -190,6 +190,10 @@ public final class Translation {
     }
   }
 
+  boolean callsPython() {
+    return !definitionIds.isEmpty();
+  }
+
   boolean isInWindow() {
     return windowDepth > 0;
   }

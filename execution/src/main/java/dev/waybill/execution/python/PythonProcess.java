@@ -26,7 +26,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * A child process that runs {@code waybill_runner.py}. It has no environment variable of the
- * worker, and a temporary directory of its own. One thread exchanges messages, and any may stop it.
+ * worker but PATH, and a temporary directory of its own. One thread exchanges messages, and any may stop it.
  */
 final class PythonProcess implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(PythonProcess.class);
@@ -75,7 +75,8 @@ final class PythonProcess implements AutoCloseable {
         .environment()
         .putAll(
             Map.of(
-                "HOME", home.toString(),
+                "PATH", options.searchPath(),
+"HOME", home.toString(),
                 "TMPDIR", home.toString(),
                 "LANG", "C.UTF-8",
                 // Equal strings have equal hashes in all attempts, as in Spark.
