@@ -13,9 +13,12 @@ return the time, which breaks the rule that all attempts of a task are interchan
 | The task records its digest in the store with put-if-absent before it commits its output | Chosen. The scheduler is unchanged |
 
 The digest is the sum of the hashes of the rows that the function's operator emits. The task's own output would not do: a partial
-aggregate's rows differ between attempts. The key is the query, the plan's stage and the task index. Any doubt, such as a stage that a new
-leader divides differently, or an attempt that recorded its digest and then failed, restarts the query without need, but never mixes.
+aggregate's rows differ between attempts. The key is the shuffle and the task index. The first key had the plan's stage instead,
+which would have restarted a query forever whenever the scheduler widened a slow stage. An attempt that records its digest and then
+fails can restart the query without need.
 A result file comes from one attempt and is never read before the commit, so it needs no digest. The price is one write per task.
+
+With the comparison removed, the fault test received 50,141 rows instead of 50,000.
 
 The restart is a new statement, under the next of a fixed sequence of request ids, so a repeated operation follows the same sequence.
 

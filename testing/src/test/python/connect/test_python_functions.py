@@ -251,7 +251,7 @@ class IsolationTest(SessionTestCase):
 
     def test_fails_only_the_query_of_a_failing_function(self):
         def raise_error():
-            raise KeyError("missing rate")
+            raise KeyError("missing rate " + "é" * 9000)
 
         def crash_process():
             ctypes.string_at(0)
@@ -267,7 +267,7 @@ class IsolationTest(SessionTestCase):
             time.sleep(10_000)
 
         patterns = {
-            raise_error: "in raise_error.*KeyError: 'missing rate'",
+            raise_error: "in raise_error.*KeyError: 'missing rate é",
             crash_process: "exit status 139.*in crash_process",
             exhaust_memory: "in exhaust_memory.*MemoryError",
             close_and_sleep: "exit status",

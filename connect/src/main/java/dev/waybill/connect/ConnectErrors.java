@@ -1,5 +1,7 @@
 package dev.waybill.connect;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.gson.JsonParseException;
 import com.google.protobuf.Any;
@@ -21,8 +23,8 @@ final class ConnectErrors {
   private static final Logger LOGGER = LoggerFactory.getLogger(ConnectErrors.class);
   private static final Pattern ERROR_CLASS = Pattern.compile("\\[([A-Z_.]+)] ");
 
-  /** A client accepts 8 KiB of trailers, which hold the message twice. */
-  private static final int MAX_MESSAGE_LENGTH = 1500;
+  /** A client accepts 8 KiB of trailers, which hold the message in Base64 and percent-encoded. */
+  private static final int MAX_MESSAGE_BYTES = 1500;
 
   private ConnectErrors() {}
 
@@ -79,11 +81,13 @@ final class ConnectErrors {
 
   /** Keeps both ends, because a Python traceback ends with its exception. */
   private static String abbreviateMessage(String message) {
-    return message.length() <= MAX_MESSAGE_LENGTH
+    byte[] text = message.getBytes(UTF_8);
+    int endBytes = MAX_MESSAGE_BYTES / 2;
+    return text.length <= MAX_MESSAGE_BYTES
         ? message
-        : message.substring(0, MAX_MESSAGE_LENGTH / 2)
+        : new String(text, 0, endBytes, UTF_8)
             + " ... "
-            + message.substring(message.length() - MAX_MESSAGE_LENGTH / 2);
+            + new String(text, text.length - endBytes, endBytes, UTF_8);
   }
 
   /** A client repeats a call that is UNAVAILABLE. */

@@ -336,7 +336,7 @@ final class TaskAttempt implements TaskContext {
   private long commitShuffleOutput() {
     AttemptId id = assignment.id();
     if (pythonTask != null) {
-      pythonTask.verifyAttempt(getQueryId() + "-" + stage.getContext().stage().id());
+      pythonTask.verifyAttempt(getQueryId() + "-" + stage.getContext().stageId().value());
     }
     if (shuffleWriter != null) {
       return shuffleWriter.commitOutput(id.taskIndex(), id.attempt());

@@ -1,10 +1,8 @@
 package dev.waybill.connect.relation;
 
-import java.util.function.UnaryOperator;
-import java.util.regex.Pattern;
-import com.google.common.base.Splitter;
 import static dev.waybill.sql.frontend.algebra.LogicalPlans.concatenate;
 
+import com.google.common.base.Splitter;
 import dev.waybill.common.type.Field;
 import dev.waybill.common.type.Type;
 import dev.waybill.common.vector.Batch;
@@ -17,6 +15,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.UnaryOperator;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.spark.connect.proto.Range;
@@ -25,7 +25,8 @@ import org.apache.spark.connect.proto.UnresolvedTableValuedFunction;
 
 /** Translates the relations that have no input. */
 record SourceTranslator(Translation translation) {
-  private static final Pattern PARTITION_DIRECTORIES = Pattern.compile("(/\\w+=(\\*|(?!__HIVE)[\\w .+-]+))*/?");
+  private static final Pattern PARTITION_DIRECTORIES =
+      Pattern.compile("(/\\w+=(\\*|(?!__HIVE)[\\w .+-]+))*/?");
 
   Frame translateRead(Read read) {
     if (read.getIsStreaming()) {
@@ -148,16 +149,26 @@ record SourceTranslator(Translation translation) {
     String basePath = options.remove("basePath");
     String arguments =
         options.entrySet().stream()
-            .map(option -> ", " + SqlText.quoteName(option.getKey()) + " => " + SqlText.quoteString(option.getValue()))
+            .map(option ->
+                ", "
+                    + SqlText.quoteName(option.getKey())
+                    + " => "
+                    + SqlText.quoteString(option.getValue()))
             .collect(Collectors.joining());
-    UnaryOperator<String> formatRead = path -> "read_files(" + SqlText.quoteString(path) + arguments + ")";
+    UnaryOperator<String> formatRead =
+        path -> "read_files(" + SqlText.quoteString(path) + arguments + ")";
     List<String> tables = Lists.map(paths, formatRead);
     if (basePath != null) {
       // A missing path is an error, not an empty partition.
       tables.forEach(translation::describeSource);
       tables =
-          List.of("(SELECT * FROM %s WHERE %s)".formatted(
-              formatRead.apply(basePath), String.join(" OR ", Lists.map(paths, path -> formatPartitionFilter(basePath, path)))));
+          List.of(
+              "(SELECT * FROM %s WHERE %s)"
+                  .formatted(
+                      formatRead.apply(basePath),
+                      String.join(
+                          " OR ",
+                          Lists.map(paths, path -> formatPartitionFilter(basePath, path)))));
     }
     return createNamedFrame(
         tables.size() == 1
@@ -165,14 +176,20 @@ record SourceTranslator(Translation translation) {
             : "(SELECT * FROM " + String.join(" UNION ALL BY NAME SELECT * FROM ", tables) + ")");
   }
 
-  /** Returns the condition that selects the directory {@code path} among those of {@code basePath}. */
+  /**
+   * Returns the condition that selects the directory {@code path} among those of {@code basePath}.
+   */
   private static String formatPartitionFilter(String basePath, String path) {
     String prefix = basePath.replaceFirst("/*$", "");
-    if (!path.startsWith(prefix) || !PARTITION_DIRECTORIES.matcher(path.substring(prefix.length())).matches()) {
+    if (!path.startsWith(prefix)
+        || !PARTITION_DIRECTORIES.matcher(path.substring(prefix.length())).matches()) {
       throw Refusals.createUnsupported(
-          "With basePath, the path %s, which is not a plain partition directory below %s,".formatted(path, basePath));
+          "With basePath, the path %s, which is not a plain partition directory below %s,"
+              .formatted(path, basePath));
     }
-    return Splitter.on('/').omitEmptyStrings().splitToStream(path.substring(prefix.length()))
+    return Splitter.on('/')
+        .omitEmptyStrings()
+        .splitToStream(path.substring(prefix.length()))
         .map(directory -> directory.split("=", 2))
         .filter(parts -> !parts[1].equals("*"))
         .map(parts -> " AND " + SqlText.quoteName(parts[0]) + " = " + SqlText.quoteString(parts[1]))

@@ -1,10 +1,10 @@
 package dev.waybill.connect.relation;
 
-import dev.waybill.sql.frontend.parser.SqlParser.CreateContext;
 import com.google.common.collect.Iterables;
 import dev.waybill.connect.type.Refusals;
 import dev.waybill.connect.type.SqlText;
 import dev.waybill.sql.frontend.binder.SparkVocabulary;
+import dev.waybill.sql.frontend.parser.SqlParser.CreateContext;
 import dev.waybill.sql.frontend.parser.SqlParser.DescribeContext;
 import dev.waybill.sql.frontend.parser.SqlParser.ExpressionContext;
 import dev.waybill.sql.frontend.parser.SqlParser.ExpressionItemContext;
@@ -21,7 +21,6 @@ import dev.waybill.sql.frontend.parser.SqlParser.StatementContext;
 import dev.waybill.sql.frontend.parser.SqlParser.TableQueryContext;
 import dev.waybill.sql.frontend.parser.Syntax;
 import dev.waybill.sql.frontend.parser.TableReferences;
-import dev.waybill.sql.rewrite.Lists;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -46,9 +45,12 @@ public final class StatementTranslator {
   /** Returns a self-contained statement, in which each temporary view is a subquery. */
   public String translateStatement(StatementContext statement) {
     String sql = SqlText.replaceNodes(statement, this::replaceNode);
-    if (statement instanceof CreateContext create && create.VIEW() != null && translation.callsPython()) {
+    if (statement instanceof CreateContext create
+        && create.VIEW() != null
+        && translation.callsPython()) {
       throw Refusals.createInvalid(
-          "INVALID_TEMP_OBJ_REFERENCE", "A permanent view cannot call a Python function of the session");
+          "INVALID_TEMP_OBJ_REFERENCE",
+          "A permanent view cannot call a Python function of the session");
     }
     return sql;
   }

@@ -1,9 +1,9 @@
 package dev.waybill.execution.python;
 
-import java.nio.file.Path;
 import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.error.WaybillException;
 import dev.waybill.common.setting.SettingParsers;
+import java.nio.file.Path;
 import java.util.Locale;
 import java.util.Map;
 
@@ -13,7 +13,8 @@ import java.util.Map;
  * @param searchPath the worker's PATH, by which an interpreter finds its virtual environment
  * @param memoryBytes the limit of one process's data segment, and of each file that it writes
  */
-public record PythonOptions(String executable, String searchPath, long memoryBytes, Isolation isolation) {
+public record PythonOptions(
+    String executable, String searchPath, long memoryBytes, Isolation isolation) {
   private static final long MIN_DEFAULT_MEMORY_BYTES = 1L << 30;
 
   /** What a process is prevented from. */
@@ -38,7 +39,7 @@ public record PythonOptions(String executable, String searchPath, long memoryByt
     }
     return new PythonOptions(
         executable.contains("/") ? Path.of(executable).toAbsolutePath().toString() : executable,
- environment.getOrDefault("PATH", "/usr/bin:/bin"),
+        environment.getOrDefault("PATH", "/usr/bin:/bin"),
         memory == null
             ? Math.max(MIN_DEFAULT_MEMORY_BYTES, slotBytes)
             : SettingParsers.parseByteSize(memory),

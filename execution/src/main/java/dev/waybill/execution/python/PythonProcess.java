@@ -25,8 +25,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A child process that runs {@code waybill_runner.py}. It has no environment variable of the
- * worker but PATH, and a temporary directory of its own. One thread exchanges messages, and any may stop it.
+ * A child process that runs {@code waybill_runner.py}. It has no environment variable of the worker
+ * but PATH, and a temporary directory of its own. One thread exchanges messages, and any may stop
+ * it.
  */
 final class PythonProcess implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(PythonProcess.class);
@@ -75,18 +76,27 @@ final class PythonProcess implements AutoCloseable {
         .environment()
         .putAll(
             Map.of(
-                "PATH", options.searchPath(),
-"HOME", home.toString(),
-                "TMPDIR", home.toString(),
-                "LANG", "C.UTF-8",
+                "PATH",
+                options.searchPath(),
+                "HOME",
+                home.toString(),
+                "TMPDIR",
+                home.toString(),
+                "LANG",
+                "C.UTF-8",
                 // Equal strings have equal hashes in all attempts, as in Spark.
-                "PYTHONHASHSEED", "0",
-                "OMP_NUM_THREADS", "1",
-                "OPENBLAS_NUM_THREADS", "1",
+                "PYTHONHASHSEED",
+                "0",
+                "OMP_NUM_THREADS",
+                "1",
+                "OPENBLAS_NUM_THREADS",
+                "1",
                 // The other allocators reserve address space, which counts toward the memory limit.
-                "ARROW_DEFAULT_MEMORY_POOL", "system",
+                "ARROW_DEFAULT_MEMORY_POOL",
+                "system",
                 // Reuses the memory of a batch instead of faulting it in again.
-                "MALLOC_TOP_PAD_", String.valueOf(32 << 20)));
+                "MALLOC_TOP_PAD_",
+                String.valueOf(32 << 20)));
     try {
       process = builder.start();
     } catch (IOException e) {

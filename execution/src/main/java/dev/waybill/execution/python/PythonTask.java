@@ -101,7 +101,8 @@ public final class PythonTask implements AutoCloseable {
   /**
    * Throws unless all attempts of the task that passed this check had the same rows.
    *
-   * @param stageName identifies the stage within its session
+   * @param stageName identifies the shuffle within its session. A stage that starts again with
+   *     other tasks writes another shuffle, and no reader combines the two
    */
   public void verifyAttempt(String stageName) {
     String key = sessionKey + "/digests/" + stageName + "-" + taskIndex;

@@ -45,8 +45,14 @@ def format_failure(error: BaseException) -> str:
 
 def serve_requests(requests: BinaryIO, responses: BinaryIO) -> None:
     # These imports start threads, so they follow the isolation.
-    import pyarrow
-    from waybill_calls import Call, set_task_context
+    try:
+        import pyarrow
+        from waybill_calls import Call, set_task_context
+    except ImportError as error:
+        message = (
+            f"The worker's {sys.executable} needs PySpark 4.1, pyarrow and pandas; set its PYSPARK_PYTHON: {error}"
+        )
+        raise RuntimeError(message) from None
 
     calls: dict[int, Call] = {}
     while header := requests.read(1):
