@@ -28,6 +28,9 @@ final class RangeCopier implements Chunk.SegmentSink, AutoCloseable {
   /** Locating, reading and verifying one piece of a run costs as much as encoding this much. */
   private static final int MIN_PIECE_BYTES = 768;
 
+  /** Each slice reads and verifies all of a shared page. */
+  private static final int MAX_SLICES_PER_PAGE = 4;
+
   /** Takes the place of a column that is not projected. */
   private static final Vector UNUSED_COLUMN = new LongVector(new long[Batch.MAX_ROW_COUNT], null);
 
@@ -84,6 +87,7 @@ final class RangeCopier implements Chunk.SegmentSink, AutoCloseable {
 
   private boolean isWorthCopying(byte[] data, int start, int end) {
     int lastPartition = -1;
+    int pageCount = 0;
     for (int offset = start; offset < end; offset += ShufflePage.getLength(data, offset)) {
       int firstPartition = ShufflePage.getFirstPartition(data, offset);
       // Trimming can divide a block between shared pages, which a page index cannot describe.
@@ -92,11 +96,14 @@ final class RangeCopier implements Chunk.SegmentSink, AutoCloseable {
         return false;
       }
       lastPartition = ShufflePage.getLastPartition(data, offset);
+      pageCount++;
     }
     int width =
         Math.min(fetch.end(), lastPartition + 1)
             - Math.max(fetch.start(), ShufflePage.getFirstPartition(data, start));
-    return end - start >= (long) MIN_PIECE_BYTES * Math.ceilDiv(width, sliceWidth);
+    int sliceCount = Math.ceilDiv(width, sliceWidth);
+    return end - start >= (long) MIN_PIECE_BYTES * sliceCount
+        && sliceCount <= MAX_SLICES_PER_PAGE * pageCount;
   }
 
   private void writeBatch(Batch batch) {

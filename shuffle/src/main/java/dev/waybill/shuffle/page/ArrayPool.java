@@ -71,6 +71,15 @@ public final class ArrayPool {
     return acquireArray(boolean[].class, minLength);
   }
 
+  /** Releases {@code array}, and returns a longer one with its first {@code count} elements. */
+  @SuppressWarnings("unchecked") // The class of a T is that of an array of T's kind.
+  public <T> T growArray(T array, int count, int minLength) {
+    T grown = acquireArray((Class<T>) array.getClass(), minLength);
+    System.arraycopy(array, 0, grown, 0, count);
+    releaseArray(array);
+    return grown;
+  }
+
   /** Takes ownership of {@code array}, and evicts the least recently released arrays if full. */
   public void releaseArray(@Nullable Object array) {
     int length = array == null ? 0 : Array.getLength(array);

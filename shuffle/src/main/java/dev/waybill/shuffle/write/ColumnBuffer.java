@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 /** Accumulates one column of a run in pooled arrays, and reorders it by partition. */
 abstract class ColumnBuffer {
   final ArrayPool pool;
-  final int capacity;
+  int capacity;
   private boolean @Nullable [] nulls;
   private boolean[] sortedNulls = {};
   private boolean hasOnlyNulls;
@@ -34,6 +34,14 @@ abstract class ColumnBuffer {
   /** Returns the most bytes that a row of {@code type} occupies, without its string bytes. */
   static int getFixedRowBytes(Type type) {
     return 1 + (type.getPhysicalType() == PhysicalType.LONG ? Long.BYTES : 2 * Long.BYTES);
+  }
+
+  /** Keeps the first {@code rowCount} rows. */
+  void growCapacity(int rowCount, int newCapacity) {
+    capacity = newCapacity;
+    if (nulls != null) {
+      nulls = pool.growArray(nulls, rowCount, capacity);
+    }
   }
 
   /** Copies the first {@code count} rows of {@code source} to the rows from {@code rowOffset}. */
@@ -108,6 +116,12 @@ abstract class ColumnBuffer {
     }
 
     @Override
+    void growCapacity(int rowCount, int newCapacity) {
+      super.growCapacity(rowCount, newCapacity);
+      values.growCapacity(rowCount, newCapacity);
+    }
+
+    @Override
     void appendValues(Vector source, int count, int rowOffset, BatchClusters clusters) {
       clusters.copyLongs(((LongVector) source).values(), values.getWords());
     }
@@ -131,6 +145,15 @@ abstract class ColumnBuffer {
     Int128ColumnBuffer(ArrayPool pool, int capacity) {
       super(pool, capacity);
       low = new WordBuffer(pool, capacity);
+    }
+
+    @Override
+    void growCapacity(int rowCount, int newCapacity) {
+      super.growCapacity(rowCount, newCapacity);
+      low.growCapacity(rowCount, newCapacity);
+      if (high != null) {
+        high.growCapacity(rowCount, newCapacity);
+      }
     }
 
     @Override

@@ -63,8 +63,13 @@ public final class PartitionBuffer implements AutoCloseable {
   private final int capacity;
   private final long maxStringBytes;
   private final ColumnBuffer[] columns;
-  private final int[] partitions;
+
   private final BatchClusters clusters;
+  private int[] partitions;
+
+  /** Most tasks write few rows, so the arrays grow to the capacity only when they are full. */
+  private int allocatedRowCount;
+
   private int rowCount;
   private boolean isClosed;
 
@@ -82,7 +87,8 @@ public final class PartitionBuffer implements AutoCloseable {
     maxStringBytes =
         Math.max(bufferBytes / 4, bufferBytes - capacity * getFixedRowBytes(types))
             / STRING_COPY_COUNT;
-    partitions = pool.acquireInts(capacity);
+    allocatedRowCount = Math.min(capacity, ArrayPool.roundLengthDown(CACHE_RESIDENT_RUN_ROWS) - 1);
+    partitions = pool.acquireInts(allocatedRowCount);
     clusters =
         new BatchClusters(
             capacity >= MIN_CLUSTERED_CAPACITY && partitionCount >= MIN_CLUSTERED_PARTITION_COUNT,
@@ -90,7 +96,7 @@ public final class PartitionBuffer implements AutoCloseable {
             capacity);
     columns = new ColumnBuffer[types.size()];
     for (int columnIndex = 0; columnIndex < columns.length; columnIndex++) {
-      columns[columnIndex] = ColumnBuffer.create(types.get(columnIndex), pool, capacity);
+      columns[columnIndex] = ColumnBuffer.create(types.get(columnIndex), pool, allocatedRowCount);
     }
   }
 
@@ -138,6 +144,9 @@ public final class PartitionBuffer implements AutoCloseable {
     if (count > capacity - rowCount || clusters.isFull()) {
       flushRun();
     }
+    if (count > allocatedRowCount - rowCount) {
+      growArrays();
+    }
     clusters.startBatch(partitionIndexes, count, rowCount);
     clusters.copyInts(partitionIndexes, partitions);
     for (int columnIndex = 0; columnIndex < columns.length; columnIndex++) {
@@ -178,6 +187,16 @@ public final class PartitionBuffer implements AutoCloseable {
     pool.releaseArray(blocks.partitions());
     pool.releaseArray(blocks.rowCounts());
     pool.releaseArray(blocks.byteCounts());
+  }
+
+  private void growArrays() {
+    int mediumRowCount = ArrayPool.roundLengthDown(4 * CACHE_RESIDENT_RUN_ROWS) - 1;
+    allocatedRowCount =
+        allocatedRowCount < mediumRowCount ? Math.min(capacity, mediumRowCount) : capacity;
+    partitions = pool.growArray(partitions, rowCount, allocatedRowCount);
+    for (ColumnBuffer column : columns) {
+      column.growCapacity(rowCount, allocatedRowCount);
+    }
   }
 
   private void sortRanges(BlockSizes blocks, RangeSink sink) {

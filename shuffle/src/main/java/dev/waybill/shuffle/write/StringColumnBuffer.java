@@ -39,7 +39,7 @@ final class StringColumnBuffer extends ColumnBuffer {
 
   private @Nullable WordBuffer codes;
   private final IdentifierParser parser = new IdentifierParser();
-  private final int[] ids;
+  private int[] ids;
   private int[] batchIds = {};
 
   /** The ids or the offsets of a sorted range. */
@@ -58,6 +58,18 @@ final class StringColumnBuffer extends ColumnBuffer {
   StringColumnBuffer(ArrayPool pool, int capacity) {
     super(pool, capacity);
     ids = pool.acquireInts(capacity);
+  }
+
+  @Override
+  void growCapacity(int rowCount, int newCapacity) {
+    super.growCapacity(rowCount, newCapacity);
+    if (codes != null) {
+      codes.growCapacity(rowCount, newCapacity);
+    } else if (isPlain) {
+      plainOffsets = pool.growArray(plainOffsets, rowCount + 1, newCapacity + 1);
+    } else {
+      ids = pool.growArray(ids, rowCount, newCapacity);
+    }
   }
 
   @Override

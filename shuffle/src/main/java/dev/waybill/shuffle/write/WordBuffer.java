@@ -5,7 +5,7 @@ import dev.waybill.shuffle.page.ArrayPool;
 /** One 64-bit word for each row of a run, in pooled arrays. */
 final class WordBuffer {
   private final ArrayPool pool;
-  private final int capacity;
+  private int capacity;
   private long[] words;
   private long[] sortedWords = {};
 
@@ -13,6 +13,11 @@ final class WordBuffer {
     this.pool = pool;
     this.capacity = capacity;
     words = pool.acquireLongs(capacity);
+  }
+
+  void growCapacity(int rowCount, int newCapacity) {
+    capacity = newCapacity;
+    words = pool.growArray(words, rowCount, capacity);
   }
 
   long[] getWords() {
