@@ -96,11 +96,10 @@ final class ChangeStager {
       case TableChange.Compact compaction -> {
         return tryReplaceFiles(compaction);
       }
-      case TableChange.Expire(long retentionMillis) -> {
+      case TableChange.Expire expiry -> {
         SnapshotExpiry.expireSnapshots(
             staged,
-            request.timeMillis(),
-            retentionMillis,
+            request.timeMillis(), expiry,
             request.pinnedSnapshotIds().get(),
             obsoletePaths::add);
       }

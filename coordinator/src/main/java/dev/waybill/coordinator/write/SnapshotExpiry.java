@@ -1,5 +1,8 @@
 package dev.waybill.coordinator.write;
 
+import java.util.Map;
+import dev.waybill.storage.table.TableHistory;
+
 import dev.waybill.plan.stage.TableChange;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -39,12 +42,11 @@ final class SnapshotExpiry {
    */
   static void expireSnapshots(
       StagedTable staged,
-      long nowMillis,
-      long retentionMillis,
-      Set<Long> pinnedIds,
+      long nowMillis, TableChange.Expire expiry, Set<Long> pinnedIds,
       Consumer<String> obsoleteFileListener) {
     TableMetadata table = staged.current();
-    long cutoffMillis =
+    long retentionMillis = expiry.retentionMillis();
+long cutoffMillis =
         nowMillis
             - (retentionMillis == TableChange.Expire.TABLE_RETENTION
                 ? getRetentionMillis(table)
@@ -67,6 +69,14 @@ final class SnapshotExpiry {
       return;
     }
     Set<Long> retainedIds = findRetainedIds(table, cutoffMillis, pinnedIds);
+    int remainingCount = expiry.keptCount();
+    for (long id : SnapshotUtil.ancestorIds(table.currentSnapshot(), table::snapshot)) {
+      if (remainingCount > 0) {
+        retainedIds.add(id);
+        Map<String, String> summary = table.snapshot(id).summary();
+        remainingCount -= summary != null && summary.containsKey(TableHistory.ALTERATION_PROPERTY) ? 0 : 1;
+      }
+    }
     TableMetadata.Builder expired = TableMetadata.buildFrom(table);
     table.refs().keySet().stream()
         .filter(name -> byPolicy.current().ref(name) == null)

@@ -1,5 +1,7 @@
 package dev.waybill.coordinator.write;
 
+import com.google.common.base.Strings;
+
 import static com.google.common.base.Preconditions.checkArgument;
 
 import dev.waybill.common.error.ErrorCode;
@@ -121,8 +123,7 @@ public final class TableAlterations {
         yield properties.set(key, value);
       }
       case Alteration.RemoveProperty(var key) -> properties.remove(checkKey(key));
-      case Alteration.AddPartitionField(var field) ->
-          changePartitioning().addField(createTerm(field));
+      case Alteration.AddPartitionField(var field, var name) -> changePartitioning().addField(Strings.emptyToNull(name), createTerm(field));
       case Alteration.DropPartitionField(var field) ->
           field.transform() == Transform.IDENTITY
                   && table.spec().fields().stream()

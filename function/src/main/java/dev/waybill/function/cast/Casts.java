@@ -1,5 +1,7 @@
 package dev.waybill.function.cast;
 
+import dev.waybill.function.kernel.NumberTexts;
+
 import dev.waybill.common.error.WaybillException;
 import dev.waybill.common.type.Type;
 import dev.waybill.common.type.TypeKind;
@@ -172,7 +174,10 @@ public final class Casts {
     if (isNumberOrBoolean(source) && isNumberOrBoolean(target)) {
       return new NumericCastKernel(call);
     }
-    if (target.kind() == TypeKind.VARCHAR) {
+    if (target.kind() == TypeKind.VARCHAR && source.isInteger()) {
+      var texts = new NumberTexts();
+      return new RowKernel(call, true, row -> texts.setInteger(row, row.getLong(0)));
+    } else if (target.kind() == TypeKind.VARCHAR) {
       return new RowKernel(call, true, row -> row.setString(row.formatArgument(0)));
     }
     return source.kind() == TypeKind.VARCHAR

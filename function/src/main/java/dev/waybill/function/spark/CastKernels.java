@@ -1,5 +1,7 @@
 package dev.waybill.function.spark;
 
+import dev.waybill.function.kernel.NumberTexts;
+
 import static dev.waybill.common.type.Type.BOOLEAN;
 import static dev.waybill.common.type.Type.DATE;
 import static dev.waybill.common.type.Type.MAX_DECIMAL_PRECISION;
@@ -85,7 +87,10 @@ record CastKernels(Type source, Type target, ZoneId zone, boolean isLegacy) {
   }
 
   private RowFunction selectConversion() {
-    if (target.equals(VARCHAR)) {
+    if (target.equals(VARCHAR) && (source.equals(DATE) || source.equals(Type.DOUBLE))) {
+      var texts = new NumberTexts();
+      return source.equals(DATE) ? row -> texts.setDate(row, row.getLong(0)) : row -> texts.setDouble(row, row.getDouble(0));
+    } else if (target.equals(VARCHAR)) {
       var formatter = new SparkText(zone, isLegacy);
       return row ->
           row.setString(

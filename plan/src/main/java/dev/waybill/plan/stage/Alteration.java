@@ -31,7 +31,8 @@ public sealed interface Alteration {
 
   record RemoveProperty(String key) implements Alteration {}
 
-  record AddPartitionField(PartitionField field) implements Alteration {}
+  /** An empty {@code name} selects Iceberg's default. */
+  record AddPartitionField(PartitionField field, String name) implements Alteration {}
 
   /** With the identity transform, {@code field} may also have the name of a partition field. */
   record DropPartitionField(PartitionField field) implements Alteration {}

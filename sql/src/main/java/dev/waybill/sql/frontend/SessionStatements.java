@@ -19,7 +19,7 @@ import java.util.stream.Stream;
 public final class SessionStatements {
   private static final Pattern TIME_ZONE = Pattern.compile("(?i)SET TIME ZONE (['\"])(.+)\\1");
   private static final Pattern USE =
-      Pattern.compile("(?i)USE (?:SCHEMA |DATABASE )?(?:spark_catalog\\.)?([\\w.`\"]+)");
+      Pattern.compile("(?i)USE (?:SCHEMA |DATABASE |NAMESPACE )?(?:spark_catalog\\.)?([\\w.`\"]+)");
   private static final Pattern ASSIGNMENT =
       Pattern.compile("(?is)SET `?([\\w.:-]+)`?(?: ?= ?| TO )((['\"]?)(.*)\\3)");
 
@@ -42,6 +42,18 @@ public final class SessionStatements {
           "spark.sql.sources.partitionoverwritemode",
           QuerySettings.SQL_PARTITION_OVERWRITE.key());
 
+  /** Spark's properties of which Waybill has one value. */
+  private static final Map<String, String> FIXED_VALUES =
+      Map.of(
+          "spark.sql.casesensitive", "false",
+          "spark.sql.crossjoin.enabled", "true",
+          "spark.sql.legacy.timeparserpolicy", "corrected",
+          "spark.sql.mapkeydeduppolicy", "exception",
+          "spark.sql.parquet.mergeschema", "true",
+          "spark.sql.parquet.outputtimestamptype", "timestamp_micros",
+          "spark.sql.storeassignmentpolicy", "ansi",
+          "spark.sql.variable.substitute", "true");
+
   /** Spark's properties that change no result. */
   private static final Pattern TUNING_KEY =
       Pattern.compile(
@@ -53,7 +65,7 @@ public final class SessionStatements {
               + "|iceberg\\.(distribution-mode|vectorization\\.enabled|compression-(codec|level)|advisory-partition-size)"
               + "|join\\.prefersortmergejoin|optimizer\\.(dynamicpartitionpruning|runtime).*"
               + "|parquet\\.(enablevectorizedreader|filterpushdown))"
-              + "|spark\\.(app\\.name|default\\.parallelism|(speculation|yarn|network|task|scheduler)\\b.*)"
+              + "|spark\\.(app\\.name|default\\.parallelism|sql\\.hive\\.convertmetastore\\w+|(serializer|kryo\\w*|speculation|yarn|network|task|scheduler)\\b.*)"
               + "|(spark\\.hadoop\\.)?((mapred|mapreduce|tez)\\.(?!input\\.).+|parquet\\.(compression|block\\.size)"
               + "|hive\\.(exec\\.(?!default\\.partition).+|mapred\\.mode|enforce\\.(bucketing|sorting)"
               + "|(auto|cbo|map|merge|mapjoin|optimize|stats|strict|tez|vectorized|execution)\\..+))");
@@ -94,10 +106,10 @@ public final class SessionStatements {
     }
     boolean isVariable =
         isSpark && !(key.contains(".") && SETTING_GROUPS.contains(key.split("\\.", -1)[0]));
-    if (isVariable || TUNING_KEY.matcher(key).matches()) {
+    if (isVariable || TUNING_KEY.matcher(key).matches() || assignment.group(4).equalsIgnoreCase(FIXED_VALUES.get(key))) {
       return Map.of();
     } else if (key.matches("(spark|hive)\\..*") && !SPARK_KEYS.containsKey(key)) {
-      throw createRefusal("The property " + assignment.group(1));
+      throw createRefusal("The property " + assignment.group(1) + (FIXED_VALUES.containsKey(key) ? " with a value other than " + FIXED_VALUES.get(key) : ""));
     }
     return Map.of(SPARK_KEYS.getOrDefault(key, key), assignment.group(4));
   }

@@ -30,6 +30,7 @@ import dev.waybill.sql.frontend.parser.SqlParser.QueryStatementContext;
 import dev.waybill.sql.frontend.parser.SqlParser.RenameObjectContext;
 import dev.waybill.sql.frontend.parser.SqlParser.ShowSchemasContext;
 import dev.waybill.sql.frontend.parser.SqlParser.ShowTableContext;
+import dev.waybill.sql.frontend.parser.SqlParser.ShowCurrentSchemaContext;
 import dev.waybill.sql.frontend.parser.SqlParser.ShowTablesContext;
 import dev.waybill.sql.frontend.parser.SqlParser.StatementContext;
 import dev.waybill.sql.frontend.parser.Syntax;
@@ -95,7 +96,8 @@ final class StatementBinder {
           new AnalyzedStatement.ShowTables(createQuery(new ShowBinder(queries).bindTables(show)));
       case ShowSchemasContext show ->
           new AnalyzedStatement.ShowTables(createQuery(new ShowBinder(queries).bindSchemas(show)));
-      case ShowTableContext show ->
+      case ShowCurrentSchemaContext _ -> createQuery(new ShowBinder(queries).bindCurrentSchema());
+case ShowTableContext show ->
           new AnalyzedStatement.Describe(createQuery(new ShowBinder(queries).bindTable(show)));
       case DescribeContext describe ->
           new AnalyzedStatement.Describe(

@@ -1,5 +1,7 @@
 package dev.waybill.storage.iceberg;
 
+import dev.waybill.storage.table.FileListing;
+
 import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.error.WaybillException;
 import dev.waybill.common.type.PaddedColumn;
@@ -71,6 +73,12 @@ record IcebergVersion(
     return Optional.ofNullable(state.metadataLocation())
         .map(IcebergSnapshots::readMetadata)
         .map(IcebergHistory::describeTable);
+  }
+
+  @Override
+  public Optional<FileListing> openFileListing() {
+    return Optional.ofNullable(state.metadataLocation())
+        .map(location -> new ManifestListing(state, IcebergSnapshots.readMetadata(location), snapshotId));
   }
 
   private long findSnapshotId(TableMetadata metadata, TimeTravel target) {

@@ -30,6 +30,11 @@ public interface TableVersion {
     return Optional.empty();
   }
 
+  /** Returns empty unless this is an Iceberg table. It blocks on the store. */
+  default Optional<FileListing> openFileListing() {
+    return Optional.empty();
+  }
+
   /** Returns another version of the same table, named {@code tableName}. It blocks on the store. */
   TableSnapshot resolveVersion(String tableName, TimeTravel target);
 }

@@ -1,7 +1,10 @@
 package dev.waybill.storage.writer;
 
+import dev.waybill.common.io.LittleEndian;
+
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.core.io.JsonStringEncoder;
 import com.google.common.io.CountingOutputStream;
 import dev.waybill.common.error.WaybillException;
 import dev.waybill.common.io.ByteOutput;
@@ -38,6 +41,9 @@ final class DelimitedFileWriter implements DataFileWriter {
   private final byte[] nullValue;
   private final byte[] emptyValue;
 
+  /** For JSON, the comma, the name and the colon that precede each value. */
+  private final byte[][] memberPrefixes;
+
   /** Whether a value with each byte is quoted. */
   private final boolean[] requiresQuotes = new boolean[256];
 
@@ -49,6 +55,10 @@ final class DelimitedFileWriter implements DataFileWriter {
     this.name = name;
     this.format = format;
     columnCount = fields.size();
+    memberPrefixes =
+        fields.stream()
+            .map(field -> ",\"%s\":".formatted(new String(JsonStringEncoder.getInstance().quoteAsString(field.name()))).getBytes(UTF_8))
+            .toArray(byte[][]::new);
     delimiter = format.delimiter().getBytes(UTF_8);
     lineSeparator = format.lineSeparator().getBytes(UTF_8);
     nullValue = format.nullValue().getBytes(UTF_8);
@@ -110,25 +120,68 @@ final class DelimitedFileWriter implements DataFileWriter {
   private void appendRows(Batch batch) {
     StringVector[] columns = new StringVector[columnCount];
     Arrays.setAll(columns, index -> (StringVector) batch.getColumn(index));
+    boolean isJson = format.suffix().startsWith(".json");
+    boolean isCsv = format.suffix().startsWith(".csv");
     for (int row = 0; row < batch.rowCount(); row++) {
       int rowOffset = buffer.getSize();
-      for (int index = 0; index < columnCount; index++) {
-        StringVector column = columns[index];
-        if (column.isNull(row)) {
-          appendValue(nullValue, 0, nullValue.length, index);
-        } else {
-          appendText(column.data(), column.getStart(row), column.getEnd(row), index);
-        }
-        byte[] separator = index + 1 < columnCount ? delimiter : lineSeparator;
-        buffer.writeBytes(separator, 0, separator.length);
+      if (isJson) {
+        appendObject(columns, row);
+      } else {
+        appendFields(columns, row);
       }
-      if (format.suffix().startsWith(".csv")
-          && buffer.getSize() == rowOffset + lineSeparator.length) {
+      appendBytes(lineSeparator, 0, lineSeparator.length);
+      if (isCsv && buffer.getSize() == rowOffset + lineSeparator.length) {
         // Spark omits the empty line of a single NULL, which CSV readers skip.
         buffer.setSize(rowOffset);
       } else if (buffer.getSize() >= BUFFER_BYTES) {
         flushBuffer();
       }
+    }
+  }
+
+  private void appendObject(StringVector[] columns, int row) {
+    int rowOffset = buffer.getSize();
+    for (int index = 0; index < columnCount; index++) {
+      StringVector column = columns[index];
+      if (!column.isNull(row)) {
+        appendBytes(memberPrefixes[index], 0, memberPrefixes[index].length);
+        appendBytes(column.data(), column.getStart(row), column.getEnd(row));
+      }
+    }
+    if (buffer.getSize() == rowOffset) {
+      buffer.writeByte(',');
+    }
+    // The brace replaces the first comma.
+    buffer.getArray()[rowOffset] = '{';
+    buffer.writeByte('}');
+  }
+
+  private void appendFields(StringVector[] columns, int row) {
+    for (int index = 0; index < columnCount; index++) {
+      StringVector column = columns[index];
+      if (index > 0) {
+        appendBytes(delimiter, 0, delimiter.length);
+      }
+      if (column.isNull(row)) {
+        appendValue(nullValue, 0, nullValue.length, index);
+      } else {
+        appendText(column.data(), column.getStart(row), column.getEnd(row), index);
+      }
+    }
+  }
+
+  /** Most values are too short to repay the call of {@code System.arraycopy}. */
+  private void appendBytes(byte[] bytes, int start, int end) {
+    if (end - start == 1) {
+      buffer.writeByte(bytes[start]);
+    } else if (end - start <= 2 * Long.BYTES && start <= bytes.length - 2 * Long.BYTES) {
+      byte[] target = buffer.reserveBytes(end - start);
+      int offset = buffer.getSize();
+      LittleEndian.putLong(target, offset, LittleEndian.getLong(bytes, start));
+      LittleEndian.putLong(target, offset + Long.BYTES, LittleEndian.getLong(bytes, start + Long.BYTES));
+      buffer.setSize(offset + end - start);
+    } else {
+      buffer.writeBytes(bytes, start, end - start);
     }
   }
 
@@ -150,8 +203,8 @@ final class DelimitedFileWriter implements DataFileWriter {
 
   private void appendValue(byte[] bytes, int start, int end, int columnIndex) {
     if (format.quote().isEmpty() || !isQuoted(bytes, start, end, columnIndex)) {
-      buffer.writeBytes(bytes, start, end - start);
-      return;
+      appendBytes(bytes, start, end);
+ return;
     }
     char quote = format.quote().charAt(0);
     char escape = format.escape().charAt(0);

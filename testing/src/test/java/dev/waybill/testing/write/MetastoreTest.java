@@ -194,7 +194,7 @@ class MetastoreTest {
 
   @Test
   void writesAnIcebergTableInGlueAndReadsItThroughHive() {
-    addIcebergTable("orders");
+    glue.addIcebergTable(directory.resolve("orders"));
     for (String sql :
         List.of(
             "INSERT INTO glue.db.orders VALUES (1), (2), (3)",
@@ -208,7 +208,7 @@ class MetastoreTest {
     }
     JsonObject entry = glue.getTable("orders");
     hive.addTable(
-        describeIcebergTable(
+        TestGlueServer.describeIcebergTable(
             "orders", entry.getAsJsonObject("Parameters").get("metadata_location").getAsString()),
         List.of());
 
@@ -231,7 +231,7 @@ class MetastoreTest {
 
   @Test
   void appliesEachAcknowledgedCommitOnce() {
-    addIcebergTable("events");
+    glue.addIcebergTable(directory.resolve("events"));
     List<List<Fault>> sequences =
         List.of(
             List.of(Fault.LOSE_REQUEST),
@@ -267,27 +267,6 @@ class MetastoreTest {
       assertThatThrownBy(() -> IcebergCatalogs.validateCatalogs(Map.of("c", url)))
           .hasMessageContaining("must have the form");
     }
-  }
-
-  private void addIcebergTable(String name) {
-    String location = "%s/%s/metadata/00000-a.metadata.json".formatted(directory, name);
-    TableMetadataParser.write(
-        TableMetadata.newTableMetadata(
-            CommitFixture.SCHEMA, PartitionSpec.unpartitioned(), directory + "/" + name, Map.of()),
-        new ObjectStoreFileIo().newOutputFile(location));
-    glue.addTable(describeIcebergTable(name, location), List.of());
-  }
-
-  private MetastoreTable describeIcebergTable(String name, String metadataLocation) {
-    return new MetastoreTable(
-        "db",
-        name,
-        EXTERNAL,
-        Map.of("table_type", "ICEBERG", "metadata_location", metadataLocation),
-        List.of(),
-        List.of(),
-        new Storage(directory + "/" + name, "", "", Map.of()),
-        "");
   }
 
   private void addTable(

@@ -1,5 +1,11 @@
 package dev.waybill.testing.write;
 
+import dev.waybill.storage.iceberg.ObjectStoreFileIo;
+import org.apache.iceberg.PartitionSpec;
+import java.nio.file.Path;
+import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.TableMetadataParser;
+
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.gson.Gson;
@@ -63,6 +69,21 @@ final class TestGlueServer implements AutoCloseable {
                     "StorageDescriptor", describeStorage(table.storage(), table.columns())))
             .getAsJsonObject());
     partitions.put(table.name(), tablePartitions);
+  }
+
+  /** Adds an empty table with the column v, which has the name of its directory {@code location}. */
+  void addIcebergTable(Path location) {
+    String metadataLocation = location + "/metadata/00000-a.metadata.json";
+    TableMetadataParser.write(
+        TableMetadata.newTableMetadata(CommitFixture.SCHEMA, PartitionSpec.unpartitioned(), location.toString(), Map.of()),
+        new ObjectStoreFileIo().newOutputFile(metadataLocation));
+    addTable(describeIcebergTable(location.getFileName().toString(), metadataLocation), List.of());
+  }
+
+  static MetastoreTable describeIcebergTable(String name, String metadataLocation) {
+    return new MetastoreTable(
+        "db", name, "EXTERNAL_TABLE", Map.of("table_type", "ICEBERG", "metadata_location", metadataLocation),
+        List.of(), List.of(), new MetastoreTable.Storage("", "", "", Map.of()), "");
   }
 
   synchronized JsonObject getTable(String name) {

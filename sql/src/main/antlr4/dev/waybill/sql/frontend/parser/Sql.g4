@@ -34,19 +34,20 @@ script: ';'* statement ';'* EOF;
 
 statement
     : query                                                                    # queryStatement
-    | EXPLAIN (ANALYZE? query | modification)                                  # explain
+    | EXPLAIN (EXTENDED | FORMATTED)? (ANALYZE? query | modification)          # explain
     | CREATE (OR REPLACE)? (GLOBAL? TEMPORARY | EXTERNAL)? (TABLE | VIEW) (IF NOT EXISTS)? name
       (createdColumns? tableOption* AS? query | ('(' columnDefinitions ')' | likeClause) tableOption* | tableOption+) # create
     | CREATE (OR REPLACE)? TEMPORARY? FUNCTION (IF NOT EXISTS)? name '(' (functionParameter (',' functionParameter)*)? ')'
       (RETURNS (dataType | TABLE ('(' columnDefinitions ')')?))? functionOption* RETURN (query | expression) # createFunction
     | DROP TEMPORARY? FUNCTION (IF EXISTS)? name                               # dropFunction
-    | CREATE SCHEMA (IF NOT EXISTS)? name comment?                             # createSchema
+    | CREATE SCHEMA (IF NOT EXISTS)? name comment? (WITH identifier fileOptions)? # createSchema
     | DROP SCHEMA (IF EXISTS)? name (CASCADE | RESTRICT)?                      # dropSchema
     | ALTER (TABLE | VIEW) source=name RENAME TO target=name                   # renameObject
     | modification                                                             # modify
     | DROP (TABLE | VIEW) (IF EXISTS)? name PURGE?                             # drop
     | SHOW (TABLES | VIEWS) ((IN | FROM) name)? (LIKE? string)?                # showTables
-    | SHOW SCHEMAS (LIKE? string)?                                             # showSchemas
+    | SHOW SCHEMAS ((IN | FROM) identifier)? (LIKE? string)?                   # showSchemas
+    | SHOW CURRENT SCHEMA                                                      # showCurrentSchema
     | SHOW (COLUMNS (IN | FROM) name | CREATE TABLE name | TBLPROPERTIES name ('(' propertyKey ')')?
       | PARTITIONS name partitionValues?)                                      # showTable
     | (DESCRIBE | DESC) (TABLE? (EXTENDED | FORMATTED) name | name | QUERY? query) # describe
@@ -66,27 +67,30 @@ modification
     | with? MERGE INTO targetTable USING joinedTable (ON expression | USING columnNames)
       mergeClause+ # merge
     | TRUNCATE TABLE? name partitionValues?                                    # truncate
-    | ALTER TABLE name DROP (IF EXISTS)? partitionValues                       # truncate
+    | ALTER TABLE name DROP (IF EXISTS)? partitionValues PURGE?                # truncate
     | ALTER TABLE name alteration                                              # alterTable
     | COMMENT ON TABLE name IS (string | NULL)                                 # commentOn
     | RESTORE TABLE? name TO? atClause                                         # restore
     | OPTIMIZE name partitionValues?                                           # optimize
-    | VACUUM name (RETAIN NUMBER TIME_UNIT | BEFORE value)?                    # vacuum
+    | VACUUM name (RETAIN age=NUMBER TIME_UNIT | BEFORE value)? (RETAIN LAST count=NUMBER)? # vacuum
     ;
 
 alteration
-    : ADD PARTITION FIELD partitionField                                       # addPartitionField
+    : ADD PARTITION FIELD partitionField (AS identifier)?                      # addPartitionField
     | DROP PARTITION FIELD partitionField                                      # dropPartitionField
-    | REPLACE PARTITION FIELD partitionField WITH partitionField               # replacePartitionField
+    | REPLACE PARTITION FIELD partitionField WITH partitionField (AS identifier)? # replacePartitionField
     | ADD (COLUMN | COLUMNS)? (IF NOT EXISTS)?
       (addedColumn (',' addedColumn)* | '(' addedColumn (',' addedColumn)* ')') # addColumns
     | DROP TAG (IF EXISTS)? identifier                                         # dropTag
     | DROP (COLUMN | COLUMNS) (IF EXISTS)? (name (',' name)* | '(' name (',' name)* ')') # dropColumns
     | RENAME COLUMN name TO identifier                                         # renameColumn
     | (ALTER | CHANGE) COLUMN? columnChange (',' columnChange)*                # alterColumns
+    | CHANGE COLUMN? name identifier dataType comment? columnPosition?         # redefineColumn
     | SET TBLPROPERTIES fileOptions                                            # setProperties
     | UNSET TBLPROPERTIES (IF EXISTS)? '(' propertyKey (',' propertyKey)* ')'  # unsetProperties
-    | WRITE (ORDERED BY (sortItem (',' sortItem)* | '(' sortItem (',' sortItem)* ')') | UNORDERED) # writeOrder
+    | WRITE (DISTRIBUTED BY PARTITION)?
+      (LOCALLY? ORDERED BY (sortItem (',' sortItem)* | '(' sortItem (',' sortItem)* ')') | UNORDERED) # writeOrder
+    | WRITE DISTRIBUTED BY PARTITION                                           # writeDistribution
     | (CREATE (OR REPLACE)? | REPLACE) TAG (IF NOT EXISTS)? identifier (AS OF VERSION snapshot=NUMBER)?
       (RETAIN retention=NUMBER TIME_UNIT)?                                     # createTag
     ;
@@ -105,6 +109,7 @@ tableOption
     : USING identifier                                                         # formatOption
     | PARTITIONED BY '(' partitionField (',' partitionField)* ')'              # partitionOption
     | (WITH | TBLPROPERTIES) '(' tableProperty (',' tableProperty)* ')'        # propertiesOption
+    | CLUSTERED BY columnNames (SORTED BY '(' sortItem (',' sortItem)* ')')? INTO NUMBER identifier # bucketOption
     | comment                                                                  # commentOption
     | LOCATION string                                                          # locationOption
     | OPTIONS fileOptions                                                      # optionsOption
@@ -315,7 +320,7 @@ filterClause: FILTER '(' WHERE? expression ')';
 
 over: OVER (identifier | windowDefinition);
 namedWindow: identifier AS windowDefinition;
-windowDefinition: '(' identifier?? (PARTITION BY expressions)? orderBy? frame? ')';
+windowDefinition: '(' identifier?? ((PARTITION | DISTRIBUTE) BY expressions)? orderBy? frame? ')';
 frame
     : (ROWS | RANGE | GROUPS) (BETWEEN frameBound AND frameBound | frameBound)
       (EXCLUDE (CURRENT ROW | GROUP | TIES | NO OTHERS))?
@@ -359,7 +364,7 @@ identifier
     | AFTER | BEFORE | CALL | CHANGE | DATA | EXTENDED | FIELD | FORMATTED | OF | ORDERED | PARTITIONS | QUERY | RESTORE
     | SCHEMAS | TAG | TYPE | UNORDERED | UNSET | VERSION | VIEWS | WRITE
     | BUCKET | CONTAINS | DEFAULT | DETERMINISTIC | FUNCTION | LANGUAGE | OUT | PERCENT | READS | REPEATABLE | RETURN
-    | RETURNS | SQL
+    | RETURNS | SQL | CLUSTERED | DISTRIBUTED | LOCALLY | SORTED
     ;
 
 reservedWord
@@ -406,7 +411,7 @@ PARTITIONED: 'PARTITIONED'; RETAIN: 'RETAIN'; SET: 'SET'; SOURCE: 'SOURCE';
 TARGET: 'TARGET'; TBLPROPERTIES: 'TBLPROPERTIES'; TEMPORARY: 'TEMP' 'ORARY'?; TRUNCATE: 'TRUNCATE';
 UPDATE: 'UPDATE'; VACUUM: 'VACUUM';
 CASCADE: 'CASCADE'; COMMENT: 'COMMENT'; GLOBAL: 'GLOBAL'; RESTRICT: 'RESTRICT';
-SCHEMA: 'SCHEMA' | 'DATABASE';
+SCHEMA: 'SCHEMA' | 'DATABASE' | 'NAMESPACE';
 ASOF: 'ASOF'; COLUMNS: 'COLUMNS'; INCLUDE: 'INCLUDE'; INTO: 'INTO'; LAMBDA: 'LAMBDA'; MAP: 'MAP';
 ORDINALITY: 'ORDINALITY'; PIVOT: 'PIVOT'; STRUCT: 'STRUCT'; UNPIVOT: 'UNPIVOT'; VALUE: 'VALUE';
 
@@ -421,6 +426,7 @@ AFTER: 'AFTER'; BEFORE: 'BEFORE'; CALL: 'CALL'; CHANGE: 'CHANGE'; DATA: 'DATA'; 
 FORMATTED: 'FORMATTED'; OF: 'OF'; ORDERED: 'ORDERED'; PARTITIONS: 'PARTITIONS'; QUERY: 'QUERY'; RESTORE: 'RESTORE';
 SCHEMAS: 'SCHEMAS' | 'DATABASES' | 'NAMESPACES'; TAG: 'TAG'; TYPE: 'TYPE'; UNORDERED: 'UNORDERED'; UNSET: 'UNSET';
 VERSION: 'VERSION'; VIEWS: 'VIEWS'; WRITE: 'WRITE';
+CLUSTERED: 'CLUSTERED'; DISTRIBUTED: 'DISTRIBUTED'; LOCALLY: 'LOCALLY'; SORTED: 'SORTED';
 
 // The keywords of functions and samples.
 BUCKET: 'BUCKET'; CONTAINS: 'CONTAINS'; DEFAULT: 'DEFAULT'; DETERMINISTIC: 'DETERMINISTIC'; FUNCTION: 'FUNCTION';

@@ -1,5 +1,8 @@
 package dev.waybill.sql.frontend.binder;
 
+import dev.waybill.sql.frontend.parser.SqlParser.IdentifierContext;
+import org.jspecify.annotations.Nullable;
+
 import static dev.waybill.sql.frontend.parser.SqlException.createInvalid;
 import static dev.waybill.sql.frontend.parser.SqlException.createUnsupported;
 
@@ -14,6 +17,8 @@ import dev.waybill.plan.stage.Alteration;
 import dev.waybill.sql.frontend.parser.FileClauses;
 import dev.waybill.sql.frontend.parser.SqlException;
 import dev.waybill.sql.frontend.parser.SqlParser.AddColumnsContext;
+import dev.waybill.sql.frontend.parser.SqlParser.WriteDistributionContext;
+import dev.waybill.sql.frontend.parser.SqlParser.RedefineColumnContext;
 import dev.waybill.sql.frontend.parser.SqlParser.AddPartitionFieldContext;
 import dev.waybill.sql.frontend.parser.SqlParser.AddedColumnContext;
 import dev.waybill.sql.frontend.parser.SqlParser.AlterColumnsContext;
@@ -87,16 +92,18 @@ final class AlterationBinder {
               properties.propertyKey(),
               key -> new Alteration.RemoveProperty(FileClauses.getKey(key)));
       case AddPartitionFieldContext addition ->
-          List.of(new Alteration.AddPartitionField(bindField(addition.partitionField())));
+          List.of(bindAddedField(addition.partitionField(), addition.identifier()));
       case DropPartitionFieldContext drop -> List.of(bindDroppedField(drop.partitionField()));
       case ReplacePartitionFieldContext replacement ->
           List.of(
               bindDroppedField(replacement.partitionField(0)),
-              new Alteration.AddPartitionField(bindField(replacement.partitionField(1))));
+              bindAddedField(replacement.partitionField(1), replacement.identifier()));
       case WriteOrderContext order ->
           List.of(
               new Alteration.SetSortOrder(
                   order.sortItem().stream().flatMap(this::bindSortItem).toList()));
+      case WriteDistributionContext _ -> List.of(new Alteration.SetProperty("write.distribution-mode", "hash"));
+      case RedefineColumnContext column -> bindRedefinition(column);
       case CreateTagContext tag -> List.of(bindTag(tag));
       case DropTagContext drop ->
           List.of(
@@ -157,6 +164,30 @@ final class AlterationBinder {
       steps.add(new Alteration.SetComment(path, Syntax.getComment(syntax.comment())));
     }
     return steps;
+  }
+
+  /** Hive's form repeats the name and the type, and may change the name or the other parts. */
+  private List<Alteration> bindRedefinition(RedefineColumnContext syntax) {
+    List<String> path = Syntax.getNameParts(syntax.name());
+    String newName = Syntax.getIdentifier(syntax.identifier());
+    Type type = resolveType(syntax.dataType());
+    int index = path.size() == 1 ? table.findColumnIndex(path.getFirst()) : -1;
+    if (syntax.comment() != null && !(index >= 0 && table.fields().get(index).type().equals(type))) {
+      throw createUnsupported(syntax, "Changing the type and the comment of a column in one statement");
+    }
+    List<Alteration> steps = new ArrayList<>(List.of(new Alteration.WidenColumn(path, type)));
+    if (syntax.comment() != null) {
+      steps.add(new Alteration.SetComment(path, Syntax.getComment(syntax.comment())));
+    }
+    Optional.ofNullable(syntax.columnPosition()).ifPresent(position -> steps.add(bindPosition(path, position)));
+    if (!newName.equalsIgnoreCase(path.getLast())) {
+      steps.add(new Alteration.RenameColumn(path, TableDefinitionBinder.checkName(newName, syntax)));
+    }
+    return steps;
+  }
+
+  private Alteration bindAddedField(PartitionFieldContext field, @Nullable IdentifierContext name) {
+    return new Alteration.AddPartitionField(bindField(field), name == null ? "" : Syntax.getIdentifier(name));
   }
 
   private static Alteration bindPosition(List<String> path, ColumnPositionContext position) {

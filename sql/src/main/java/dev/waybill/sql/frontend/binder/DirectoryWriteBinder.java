@@ -198,12 +198,8 @@ final class DirectoryWriteBinder {
     } else if (options.hasFormat("parquet")) {
       return columns;
     } else if (options.hasFormat("json")) {
-      var type = new StructType(Lists.map(columns, DirectoryWriteBinder::toField));
-      return List.of(
-          NamedColumn.of(
-              "value",
-              new JsonLineBinder(spark, options)
-                  .bindLine(Lists.map(columns, NamedColumn::getValue), type)));
+      var json = new JsonLineBinder(spark, options);
+      return Lists.map(columns, column -> NamedColumn.of(column.name(), json.bindMember(column.getValue())));
     } else if (options.hasFormat("text")
         && (columns.size() > 1
             || columns.getFirst().getValue().type().kind() != TypeKind.VARCHAR)) {

@@ -33,7 +33,7 @@ final class FileOptions {
   static final String PARTITION_COUNT = "partition_count";
 
   private static final String COMMON_NAMES =
-      "schema partition_count hive_table metastore_table compression recursivefilelookup pathglobfilter mode partitionoverwritemode maxrecordsperfile ";
+      "schema partition_count hive_table metastore_table compression codec recursivefilelookup pathglobfilter mode partitionoverwritemode maxrecordsperfile ";
   private static final String TIME_NAMES =
       "dateformat timestampformat timestampntzformat encoding charset linesep ";
   private static final Map<String, String> NAMES_BY_FORMAT =
@@ -55,7 +55,7 @@ final class FileOptions {
               "csv",
               COMMON_NAMES
                   + TIME_NAMES
-                  + "header sep delimiter quote escape nullvalue emptyvalue inferschema multiline comment quoteall escapequotes"
+                  + "header sep delimiter quote escape nullvalue emptyvalue inferschema multiline comment quoteall escapequotes enforceschema"
                   + " ignoreleadingwhitespace ignoretrailingwhitespace samplingratio maxcolumns maxcharspercolumn"));
 
   private final FileClauses clauses;
@@ -72,6 +72,7 @@ final class FileOptions {
       }
     }
     requireValue("encoding", "utf-?8");
+    requireValue("enforceschema", "true");
     requireValue("charset", "utf-?8");
     requireValue("linesep", "\r?\n");
     requireValue("skip.header.line.count", "[01]");
@@ -195,10 +196,10 @@ final class FileOptions {
     } else if (!Set.of("text", "json", "hive", "csv").contains(clauses.format())) {
       throw createRefusal("Writing a directory in the format " + getFormatName());
     }
-    requireValue("compression", "none|uncompressed|gzip|bzip2");
-    String compression =
-        Map.of("gzip", ".gz", "bzip2", ".bz2")
-            .getOrDefault(Syntax.foldCase(findValue("compression").orElse("")), "");
+    Stream.of("compression", "codec").forEach(name ->
+        requireValue(name, "none|uncompressed|gzip|bzip2|org\\.apache\\.hadoop\\.io\\.compress\\.(gzip|bzip2)codec"));
+    String codec = Syntax.foldCase(findValue("compression", "codec").orElse(""));
+    String compression = codec.contains("gzip") ? ".gz" : codec.contains("bzip2") ? ".bz2" : "";
     String lineSeparator = findValue("linesep").orElse("\n");
     return switch (clauses.format()) {
       case "text" -> DelimitedFormat.ofPlainText(".txt" + compression, "", lineSeparator, "");

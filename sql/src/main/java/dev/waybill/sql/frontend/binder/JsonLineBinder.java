@@ -16,8 +16,8 @@ import java.util.Map;
 import java.util.Optional;
 
 /**
- * Formats rows as Spark's {@code to_json} does. That function boxes each value, so this class
- * concatenates the texts of whole columns instead, if it supports all of their types.
+ * Formats the members of JSON lines as Spark's {@code to_json} does. That function boxes each value, so only
+ * nested values and rare types use it.
  */
 record JsonLineBinder(Dialect spark, FileOptions options) {
   /** A decimal with a larger scale can have an exponent in JSON. */
@@ -30,31 +30,17 @@ record JsonLineBinder(Dialect spark, FileOptions options) {
           Type.TIMESTAMP,
           "yyyy-MM-dd'T'HH:mm:ss.SSS");
 
-  /** {@code type} has the names of {@code values}. */
-  Expression bindLine(List<Expression> values, StructType type) {
-    boolean omitsNulls = options.getFlag("ignorenullfields", true);
-    List<Expression> members = new ArrayList<>();
-    for (int index = 0; index < values.size(); index++) {
-      Optional<Expression> text = formatValue(values.get(index));
-      if (text.isEmpty()) {
-        return formatNestedValue(new Call(CoreFunction.ROW, values, type));
-      }
-      members.add(
-          resolveCall(
-              "||",
-              resolveCall(
-                  "concat",
-                  createText(","),
-                  quoteText(createText(type.fields().get(index).name())),
-                  createText(":")),
-              omitsNulls
-                  ? text.get()
-                  : SpecialForms.createCoalesce(List.of(text.get(), createText("null")))));
-    }
-    // This is faster than concat_ws, which decodes its arguments.
-    Expression body =
-        resolveCall("substr", resolveCall("concat", members), Literal.of(Type.BIGINT, 2L));
-    return resolveCall("concat", createText("{"), body, createText("}"));
+  /** Returns the JSON text of {@code value}, which is NULL if its member is omitted. */
+  Expression bindMember(Expression value) {
+    Expression text = formatValue(value).orElseGet(() -> formatAsElement(value));
+    return options.getFlag("ignorenullfields", true) ? text : SpecialForms.createCoalesce(List.of(text, createText("null")));
+  }
+
+  /** {@code to_json} accepts only nested values. */
+  private Expression formatAsElement(Expression value) {
+    Expression list = formatNestedValue(spark.resolveCall("array", value));
+    Expression end = spark.resolveCall("-", spark.resolveCall("length", list), Literal.of(Type.INTEGER, 2L));
+    return spark.resolveCall("nullif", spark.resolveCall("substring", list, Literal.of(Type.INTEGER, 2L), end), createText("null"));
   }
 
   private Optional<Expression> formatValue(Expression value) {

@@ -96,6 +96,9 @@ final class PathBinder {
     List<Field> storedFields =
         fields.subList(
             0, Math.max(0, fields.size() - options.getCount(FileOptions.PARTITION_COUNT)));
+    if (clauses.format().matches("csv|json") && storedFields.stream().anyMatch(field -> field.name().equalsIgnoreCase("_corrupt_record"))) {
+      throw FileOptions.createRefusal("The column _corrupt_record");
+    }
     PathTable path =
         options.describeScan(
             fields.isEmpty() ? untypedNames : Lists.map(storedFields, Field::name),

@@ -1,5 +1,7 @@
 package dev.waybill.sql.frontend.binder;
 
+import dev.waybill.common.setting.DialectOptions;
+
 import com.google.common.base.Joiner;
 import dev.waybill.common.type.Field;
 import dev.waybill.common.type.PartitionField;
@@ -77,10 +79,31 @@ public final class ShowBinder {
             .map(name -> List.of(schema, name)));
   }
 
+  public BoundQuery bindCurrentSchema() {
+    return createQuery(List.of("catalog", "namespace"), Stream.of(splitCurrentSchema(state)));
+  }
+
+  /** Returns Spark's names of the current catalog and schema. */
+  static List<String> splitCurrentSchema(BindingState state) {
+    String schema = state.getOptions().schema();
+    return schema.contains(".")
+        ? List.of(schema.split("\\.", 2))
+        : List.of("spark_catalog", schema.equals(DialectOptions.DEFAULT_SCHEMA) ? "default" : schema);
+  }
+
+  /** An external catalog shows the schemas that have a visible table. */
   public BoundQuery bindSchemas(ShowSchemasContext syntax) {
+    String prefix = (syntax.identifier() == null ? "spark_catalog" : Syntax.getLowerCaseIdentifier(syntax.identifier())) + ".";
+    Stream<String> names =
+        prefix.equals("spark_catalog.")
+            ? InformationSchema.streamSchemaNames(state)
+            : state.listExternalTableNames().stream()
+                .filter(name -> name.startsWith(prefix))
+                .map(name -> name.substring(prefix.length(), name.lastIndexOf('.')))
+                .distinct();
     return createQuery(
         List.of("namespace"),
-        InformationSchema.streamSchemaNames(state)
+        names
             .filter(compilePattern(syntax.string()))
             .map(List::of));
   }

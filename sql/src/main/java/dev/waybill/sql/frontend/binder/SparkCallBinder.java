@@ -1,5 +1,7 @@
 package dev.waybill.sql.frontend.binder;
 
+import java.util.Set;
+
 import dev.waybill.common.type.Field;
 import dev.waybill.common.type.ListType;
 import dev.waybill.common.type.StructType;
@@ -46,6 +48,8 @@ record SparkCallBinder(ExpressionBinder binder, FunctionCallContext call) {
           "timestampdiff",
           "timediff",
           "timestampdiff");
+
+  static final Set<String> SESSION_FUNCTIONS = Set.of("current_catalog", "current_database", "current_schema");
 
   Expression bindCall() {
     BindingState state = binder.getState();
@@ -151,6 +155,8 @@ record SparkCallBinder(ExpressionBinder binder, FunctionCallContext call) {
     } else if (name.equals(PythonCallBinder.ROW_WISE_NAME)
         || name.equals(PythonCallBinder.STREAM_NAME)) {
       return PythonCallBinder.bindCall(binder, call, name);
+    } else if (SESSION_FUNCTIONS.contains(name) && call.arguments() == null) {
+      return Literal.of(Type.VARCHAR, ShowBinder.splitCurrentSchema(binder.getState()).get(name.equals("current_catalog") ? 0 : 1));
     }
     if (!name.equals("struct") && !UNIT_FUNCTIONS.containsKey(name) && !dialect.isFunction(name)) {
       throw SqlException.createUnsupported(call, "The function " + name);

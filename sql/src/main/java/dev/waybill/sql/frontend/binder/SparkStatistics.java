@@ -38,6 +38,17 @@ record SparkStatistics(SparkAggregateBinder call, Dialect dialect, List<Expressi
             resolveCall("*", deferStatistic("skewness"), factor)));
   }
 
+  /** The shared function squares a square root, which changes the last digits. */
+  Expression bindDetermination() {
+    Expression divisor = resolveCall("*", deferStatistic("regr_sxx"), deferStatistic("regr_syy"));
+    Expression dividend = resolveCall("*", deferStatistic("regr_sxy"), deferStatistic("regr_sxy"));
+    return resolveCall(
+        "if",
+        SpecialForms.createAnd(List.of(resolveCall(">", divisor, ZERO), resolveCall("isfinite", divisor))),
+        dialect.resolveCall("try_divide", List.of(dividend, divisor)),
+        deferStatistic("regr_r2"));
+  }
+
   /** A constant argument gives NULL. Spark 4.1 instead raises an error for it in ANSI mode. */
   Expression bindCorrelation() {
     Expression divisor =

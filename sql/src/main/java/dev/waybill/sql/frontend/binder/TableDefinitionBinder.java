@@ -54,13 +54,13 @@ final class TableDefinitionBinder {
   static TableChange.Create bindCreation(
       BindingState state, CreateContext syntax, List<Field> queryFields) {
     FileClauses clauses = FileClauses.of(syntax);
-    if (!Set.of("iceberg", "parquet", "orc", "avro").contains(clauses.format())) {
+    if (!Set.of("iceberg", "parquet", "orc", "avro", "hive").contains(clauses.format())) {
       throw createUnsupported(
           syntax,
           "Creating a table in the format %s without a LOCATION".formatted(clauses.format()));
     }
     clauses.options().keySet().stream()
-        .filter(key -> !key.equals(FileClauses.IS_HIVE_TABLE) && !key.endsWith("compression"))
+        .filter(key -> !key.matches(FileClauses.IS_HIVE_TABLE + "|.*compression|sep|linesep|nullvalue"))
         .findFirst()
         .ifPresent(key -> {
           throw createUnsupported(

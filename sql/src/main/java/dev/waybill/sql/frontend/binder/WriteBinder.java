@@ -174,7 +174,7 @@ public final class WriteBinder {
               new TableChange.Compact(insertion.requirePartitionValues()),
               createInput(applySortOrder(bindCompactedRows(reference), table), table, false));
       case VacuumContext vacuum ->
-          new BoundWrite(name, new TableChange.Expire(bindRetention(vacuum).toMillis()), null);
+          new BoundWrite(name, new TableChange.Expire(bindRetention(vacuum).toMillis(), bindKeptCount(vacuum)), null);
       default -> {
         var changes =
             new RowChangeBinder(queries, table, state.findTable(name).orElseThrow(), syntax);
@@ -275,6 +275,13 @@ public final class WriteBinder {
         new TableRows(keyIndexes, hasConstantKeys, isSorted, hasDeletes));
   }
 
+  private static int bindKeptCount(VacuumContext syntax) {
+    if (syntax.count != null && !syntax.count.getText().matches("[1-9]\\d{0,8}")) {
+      throw SqlException.createInvalid(syntax, "RETAIN LAST requires a positive number of snapshots");
+    }
+    return syntax.count == null ? 0 : Integer.parseInt(syntax.count.getText());
+  }
+
   private Duration bindRetention(VacuumContext syntax) {
     if (syntax.BEFORE() != null) {
       Expression value =
@@ -284,9 +291,9 @@ public final class WriteBinder {
       return Comparators.max(
           Duration.ZERO, Duration.between(time, state.getSubmissionTime().instant()));
     }
-    return syntax.RETAIN() == null
+    return syntax.age == null
         ? DEFAULT_RETENTION
-        : parseRetention(syntax.NUMBER().getText(), syntax.TIME_UNIT().getText(), syntax);
+        : parseRetention(syntax.age.getText(), syntax.TIME_UNIT().getText(), syntax);
   }
 
   static Duration parseRetention(String number, String unitName, ParserRuleContext syntax) {

@@ -1,5 +1,9 @@
 package dev.waybill.sql.frontend.parser;
 
+import java.util.Optional;
+import java.util.stream.Stream;
+import java.util.StringJoiner;
+
 import com.google.common.collect.Iterables;
 import dev.waybill.common.setting.DialectOptions;
 import dev.waybill.sql.frontend.parser.SqlParser.ArgumentContext;
@@ -15,23 +19,31 @@ import org.jspecify.annotations.Nullable;
 /** Translates a call of one of Iceberg's Spark procedures to the equivalent statement. */
 final class Procedures {
   /**
-   * {@code template} has the table, and the text of the other argument if the procedure has one.
+   * One argument after the table. Its text replaces the {@code %s} of {@code clause}, and an empty
+   * clause ignores it.
    */
-  private record Procedure(String template, List<String> parameterNames) {}
+  private record Parameter(String name, String clause) {}
 
+  /** {@code requiredCount} of the {@code parameters} must have an argument. */
+  private record Procedure(String statement, int requiredCount, List<Parameter> parameters) {}
+
+  private static final Procedure ROLLBACK =
+      new Procedure("RESTORE TABLE", 1, List.of(new Parameter("snapshot_id", "TO VERSION AS OF (%s)")));
   private static final Map<String, Procedure> PROCEDURES =
       Map.of(
-          "rollback_to_snapshot",
-              new Procedure(
-                  "RESTORE TABLE %s TO VERSION AS OF %s", List.of("table", "snapshot_id")),
-          "set_current_snapshot",
-              new Procedure(
-                  "RESTORE TABLE %s TO VERSION AS OF %s", List.of("table", "snapshot_id")),
+          "rollback_to_snapshot", ROLLBACK,
+          "set_current_snapshot", ROLLBACK,
           "rollback_to_timestamp",
-              new Procedure(
-                  "RESTORE TABLE %s TO TIMESTAMP AS OF %s", List.of("table", "timestamp")),
-          "expire_snapshots", new Procedure("VACUUM %s BEFORE %s", List.of("table", "older_than")),
-          "rewrite_data_files", new Procedure("OPTIMIZE %s", List.of("table")));
+              new Procedure("RESTORE TABLE", 1, List.of(new Parameter("timestamp", "TO TIMESTAMP AS OF (%s)"))),
+          "expire_snapshots",
+              new Procedure("VACUUM", 0,
+                  List.of(
+                      new Parameter("older_than", "BEFORE (%s)"),
+                      new Parameter("retain_last", "RETAIN LAST %s"),
+                      new Parameter("max_concurrent_deletes", ""),
+                      new Parameter("stream_results", ""))),
+          "rewrite_data_files", createCompaction("strategy", "sort_order", "options", "where"),
+          "rewrite_position_delete_files", createCompaction("options", "where"));
 
   private Procedures() {}
 
@@ -41,14 +53,14 @@ final class Procedures {
     if (procedure == null) {
       throw SqlException.createUnsupported(call, "The procedure " + parts.getLast());
     }
+    List<String> names = Stream.concat(Stream.of("table"), procedure.parameters().stream().map(Parameter::name)).toList();
     Map<String, ExpressionContext> arguments = new HashMap<>();
     for (ArgumentContext argument : Syntax.getArguments(call.arguments())) {
       String name =
           argument.label() != null
               ? Syntax.getLowerCaseIdentifier(argument.label())
-              : Iterables.get(
-                  procedure.parameterNames(), arguments.size(), "" + (arguments.size() + 1));
-      if (!procedure.parameterNames().contains(name)
+              : Iterables.get(names, arguments.size(), "" + (arguments.size() + 1));
+      if (!names.contains(name)
           || argument.expression() == null
           || arguments.put(name, argument.expression()) != null) {
         throw SqlException.createUnsupported(
@@ -61,20 +73,20 @@ final class Procedures {
             arguments.remove("table"),
             parts.size() == 3 ? parts.getFirst() : "spark_catalog",
             dialect);
-    if (arguments.isEmpty() && procedure.template().startsWith("VACUUM")) {
-      return "VACUUM " + table;
-    } else if (arguments.size() + 1 < procedure.parameterNames().size()) {
-      throw SqlException.createInvalid(
-          call,
-          "%s requires the arguments %s".formatted(parts.getLast(), procedure.parameterNames()));
+    if (arguments.size() < procedure.requiredCount()) {
+      throw SqlException.createInvalid(call, "%s requires the arguments %s".formatted(parts.getLast(), names));
     }
-    return procedure
-        .template()
-        .formatted(
-            table,
-            arguments.values().stream()
-                .map(Syntax::getSourceText)
-                .collect(Collectors.joining("", "(", ")")));
+    var statement = new StringJoiner(" ").add(procedure.statement()).add(table);
+    for (Parameter parameter : procedure.parameters()) {
+      Optional.ofNullable(arguments.get(parameter.name()))
+          .ifPresent(argument -> statement.add(parameter.clause().formatted(Syntax.getSourceText(argument))));
+    }
+    return statement.toString();
+  }
+
+  /** These arguments change only the layout of the files. */
+  private static Procedure createCompaction(String... ignoredNames) {
+    return new Procedure("OPTIMIZE", 0, Stream.of(ignoredNames).map(name -> new Parameter(name, "")).toList());
   }
 
   private static String formatTable(

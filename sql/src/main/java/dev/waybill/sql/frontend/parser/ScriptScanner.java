@@ -38,7 +38,7 @@ public final class ScriptScanner {
   private static final Pattern TUNING_STATEMENT =
       Pattern.compile(
           "(?is)CLEAR CACHE|(CACHE( LAZY)? TABLE|UNCACHE TABLE( IF EXISTS)?|REFRESH( TABLE)?) ([\\w.`]+|'[^']*')( OPTIONS ?\\([^)]*\\))?"
-              + "|ANALYZE TABLE .+ COMPUTE STATISTICS.*");
+              + "|ANALYZE TABLE(S| .+|S .+) COMPUTE STATISTICS.*");
 
   private static final Pattern PARTITION_REGISTRATION =
       Pattern.compile(

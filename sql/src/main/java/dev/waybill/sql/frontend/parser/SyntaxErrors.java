@@ -1,5 +1,7 @@
 package dev.waybill.sql.frontend.parser;
 
+import dev.waybill.sql.frontend.parser.SqlParser;
+
 import dev.waybill.common.error.ErrorCode;
 import java.util.List;
 import java.util.Locale;
@@ -40,7 +42,21 @@ final class SyntaxErrors {
               "^¦(GRANT|REVOKE|PRAGMA|ATTACH|INSTALL|LOAD|PREPARE|EXECUTE|SUMMARIZE)\\b"),
           new Feature("$1 $2", "^(CREATE|DROP|SHOW|ALTER) (?:OR REPLACE )?¦(\\w+)"),
           new Feature("A branch", "^ALTER TABLE .* (CREATE|REPLACE|DROP) ¦?BRANCH"),
-          new Feature("WRITE $1", "^ALTER TABLE .* WRITE ¦(DISTRIBUTED|LOCALLY)"),
+          new Feature("Dropping several partitions in one statement", "^ALTER TABLE .*\\) ¦, PARTITION"),
+          new Feature("Altering one partition", "^ALTER TABLE [^¦]*¦PARTITION \\("),
+          new Feature("SET $1", "^ALTER TABLE .* SET ¦(LOCATION|FILEFORMAT|SERDE\\w*|IDENTIFIER)"),
+          new Feature("The LOCATION of a schema", "^CREATE (SCHEMA|DATABASE|NAMESPACE) .*¦LOCATION"),
+          new Feature("COMMENT ON $1", "^COMMENT ON ¦(\\w+)"),
+          new Feature("DROP TEMPORARY $1", "^DROP TEMP\\w* ¦(\\w+)"),
+          new Feature("MERGE WITH SCHEMA EVOLUTION", "MERGE ¦WITH SCHEMA"),
+          new Feature("WITH SCHEMA in a view", "^CREATE .* (¦WITH SCHEMA|WITH ¦SCHEMA|WITH SCHEMA ¦)"),
+          new Feature("EXPLAIN $1", "^EXPLAIN ¦(CODEGEN|COST|LOGICAL)"),
+          new Feature("SHOW COLUMNS with a separate schema, instead of SCHEMA.TABLE,", "^SHOW COLUMNS .* \\w+ ¦(IN|FROM) "),
+          new Feature("SHOW CREATE TABLE ... AS SERDE", "^SHOW CREATE .*¦AS SERDE"),
+          new Feature("A data source with a class name", "USING \\w+ ¦\\. \\w+"),
+          new Feature("WITH options after a table", "\\S ¦WITH \\( \\S+$"),
+          new Feature("The operator !$1", "! ¦([<>])"),
+          new Feature("A struct without fields", "STRUCT ¦<>"),
           new Feature(
               "ALTER TABLE ... DROP other than of columns, a tag, a partition field or one partition",
               "^ALTER TABLE [^¦]* DROP "),
@@ -49,9 +65,10 @@ final class SyntaxErrors {
           new Feature("SHOW TABLES $1", "^SHOW TABLES ¦(\\w+)"),
           new Feature(
               "DESCRIBE $1", "^DESC\\w* (?:TABLE )?(DETAIL|HISTORY|FUNCTION|SCHEMA|DATABASE) ¦"),
-          new Feature("CREATE TEMPORARY $1", "^CREATE (?:OR REPLACE )?TEMP\\w* ¦(\\w+)"),
+          new Feature("DESCRIBE of a column or a partition, or AS JSON,", "^DESC\\w* (?!SELECT|QUERY|WITH)[^¦(]*\\w ¦\\w"),
+new Feature("CREATE TEMPORARY $1", "^CREATE (?:OR REPLACE )?TEMP\\w* ¦(\\w+)"),
           new Feature("INSERT OVERWRITE ... IF NOT EXISTS", "\\) ¦IF NOT EXISTS"),
-          new Feature("FROM ... INSERT", "\\S INSERT ¦(INTO|OVERWRITE)"),
+          new Feature("FROM ... INSERT", "\\S (¦INSERT (INTO|OVERWRITE)|INSERT ¦(INTO|OVERWRITE)|INSERT OVERWRITE ¦TABLE)"),
           new Feature(
               "Renaming a partition, or a column without the keyword COLUMN,",
               "^ALTER TABLE .* RENAME ¦"),
@@ -61,7 +78,7 @@ final class SyntaxErrors {
               "^ALTER TABLE .*¦(DROP|RENAME|ALTER|SET|UNSET|REPLACE|CHANGE)\\b"),
           new Feature(
               "$1 in a table definition",
-              "¦(DEFAULT|PRIMARY KEY|UNIQUE|CHECK|REFERENCES|GENERATED|COMMENT|LOCATION|CLUSTERED BY|CLUSTER BY|SKEWED BY|STORED BY)\\b"),
+              "¦(DEFAULT|PRIMARY KEY|UNIQUE|CHECK|REFERENCES|GENERATED|COMMENT|LOCATION|CLUSTER BY|SKEWED BY|STORED BY)\\b"),
           new Feature(
               "This form of ALTER TABLE ... $1", "^ALTER TABLE [^¦]*? (ALTER|CHANGE|SET|REPLACE) "),
           new Feature("Assigning to a list of columns", "SET ¦\\("),
@@ -79,7 +96,7 @@ final class SyntaxErrors {
           new Feature("Pipe syntax", "¦\\| >|\\| ¦>"),
           new Feature("MAX RECURSION LEVEL", "¦MAX RECURSION"),
           new Feature("$1 of a join without parentheses", "¦((?:UN)?PIVOT) \\("),
-          new Feature("A multi-table INSERT", "FROM \\S+ INSERT ¦(INTO|OVERWRITE)"),
+          
           new Feature("SELECT TOP", "SELECT TOP ¦"),
           new Feature("LIMIT with a percentage", "LIMIT \\S+ (% ¦|¦PERCENT)"),
           new Feature("The operator $1", "\\b(GLOB|RLIKE|REGEXP|DIV) ¦"),
@@ -104,6 +121,10 @@ final class SyntaxErrors {
         return SqlException.createUnsupported(offendingToken, name);
       }
     }
+    if (startsNameWithDigit(tokens, offendingToken.getTokenIndex())
+        || startsNameWithDigit(tokens, offendingToken.getTokenIndex() - 1)) {
+      return SqlException.createUnsupported(offendingToken, "An unquoted name that starts with a digit");
+    }
     String cause =
         switch (offendingToken.getType()) {
           case SqlLexer.UNTERMINATED_QUOTE -> "the string or quoted name has no closing quote";
@@ -118,10 +139,21 @@ final class SyntaxErrors {
     return new SqlException(ErrorCode.SYNTAX_ERROR, offendingToken, "Syntax error: " + cause);
   }
 
-  /** Includes the start of the statement if the error is near it. */
+  private static boolean startsNameWithDigit(List<Token> tokens, int index) {
+    return index >= 0
+        && index + 1 < tokens.size()
+        && tokens.get(index).getText().matches("\\d\\w*")
+        && (!tokens.get(index).getText().matches("\\d+")
+            || (tokens.get(index).getStopIndex() + 1 == tokens.get(index + 1).getStartIndex()
+                && tokens.get(index + 1).getText().matches("\\w+")));
+  }
+
+  /** Has the first tokens of the statement, and all that follow them if the error is near. */
   private static String formatContext(List<Token> tokens, int errorIndex) {
     int startIndex = errorIndex < 4 * CONTEXT_TOKEN_COUNT ? 0 : errorIndex - CONTEXT_TOKEN_COUNT;
-    return IntStream.range(startIndex, Math.min(tokens.size(), errorIndex + CONTEXT_TOKEN_COUNT))
+    return IntStream.concat(
+            IntStream.range(0, Math.min(startIndex, CONTEXT_TOKEN_COUNT)),
+            IntStream.range(startIndex, Math.min(tokens.size(), errorIndex + CONTEXT_TOKEN_COUNT)))
         .mapToObj(index -> (index == errorIndex ? "¦" : "") + tokens.get(index).getText())
         .collect(Collectors.joining(" "))
         .toUpperCase(Locale.ROOT);

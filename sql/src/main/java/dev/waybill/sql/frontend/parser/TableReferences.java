@@ -41,7 +41,8 @@ public final class TableReferences {
   private static final Pattern DEFAULT_SCHEMA = Pattern.compile("^(main|public)\\.");
 
   private static final Pattern METADATA_TABLE =
-      Pattern.compile("([^.]+\\..+)\\.(snapshots|history|refs|files|data_files)");
+      Pattern.compile("([^.]+\\..+)\\.(snapshots|history|refs|partitions|(all_)?((data_|delete_)?files|manifests|entries)"
+ + "|metadata_log_entries|position_deletes|changes|(tag|branch)_[^.]+|snapshot_id_\\d{1,19})");
 
   private TableReferences() {}
 

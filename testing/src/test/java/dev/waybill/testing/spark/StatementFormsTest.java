@@ -1,0 +1,106 @@
+package dev.waybill.testing.spark;
+
+import java.util.ArrayList;
+import java.util.stream.Collectors;
+import org.junit.jupiter.params.provider.CsvSource;
+import dev.waybill.common.error.ErrorCode;
+import java.util.stream.IntStream;
+import java.util.List;
+import java.time.LocalDate;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+
+/** The less common forms of Spark's statements. The expected rows are those of Spark 4.1.2 with Iceberg 1.12. */
+class StatementFormsTest extends SparkScriptFixture {
+  private static final String TABLE =
+      """
+      CREATE TABLE t USING iceberg PARTITIONED BY (p) AS SELECT id, int(id % 2) AS p FROM range(4);
+      INSERT INTO t VALUES (4, 0);
+      """;
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '#',
+      quoteCharacter = '~',
+      textBlock =
+          """
+          SELECT partition.p, record_count, file_count FROM ${schema}.t.partitions # [[0, 3, 2], [1, 2, 1]]
+          SELECT DISTINCT content, file_format, spec_id FROM ${schema}.t.files # [[0, PARQUET, 0]]
+          SELECT count(*) FROM ${schema}.t.delete_files # [[0]]
+          ALTER TABLE t CREATE TAG a; DELETE FROM t; SELECT count(*) FROM ${schema}.t.tag_a # [[5]]
+          ALTER TABLE t REPLACE PARTITION FIELD p WITH truncate(10, id) AS tens; INSERT INTO t VALUES (25, 1); SELECT partition FROM ${schema}.t.partitions WHERE spec_id = 1 # [[[null, 20]]]
+          ALTER TABLE t ADD PARTITION FIELD bucket(4, id) AS shard; ALTER TABLE t DROP PARTITION FIELD shard; SELECT count(*) FROM t # [[5]]
+          ALTER TABLE t CHANGE COLUMN p p INT COMMENT 'x' FIRST; ALTER TABLE t CHANGE id k BIGINT; SELECT * FROM t WHERE k = 3 # [[1, 3]]
+          ALTER TABLE t WRITE DISTRIBUTED BY PARTITION; ALTER TABLE t WRITE LOCALLY ORDERED BY id; SELECT count(*) FROM t # [[5]]
+          INSERT INTO t VALUES (5, 1); ALTER TABLE t ADD COLUMN c INT; CALL system.expire_snapshots('${schema}.t', TIMESTAMP '2999-01-01', 2); SELECT count(*) FROM ${schema}.t.snapshots # [[2]]
+          CALL system.rewrite_data_files(table => '${schema}.t', options => map('min-input-files', '2')); SELECT count(*) FROM t # [[5]]
+          ALTER TABLE t DROP IF EXISTS PARTITION (p = 0) PURGE; SELECT id FROM t # [[1], [3]]
+          CREATE TABLE n (id INT) CLUSTERED BY (id) SORTED BY (id) INTO 4 BUCKETS ROW FORMAT DELIMITED FIELDS TERMINATED BY ','; INSERT INTO n VALUES (1); SELECT * FROM n # [[1]]
+          CREATE NAMESPACE n${schema} WITH PROPERTIES ('a' = 'b'); USE NAMESPACE n${schema}; SELECT current_database() = 'n${schema}', current_catalog() # [[true, spark_catalog]]
+          SET spark.sql.legacy.timeParserPolicy = CORRECTED; SELECT max(s) FROM (SELECT sum(id) OVER (DISTRIBUTE BY p SORT BY id) AS s FROM t) # [[6]]
+          SELECT regr_r2(id, id) FROM t # [[1.0]]
+          """)
+  void runsAStatement(String script, String expectedRows) {
+    assertThat(runScripts(TABLE + script)).isEqualTo(expectedRows);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '#',
+      quoteCharacter = '~',
+      textBlock =
+          """
+          CREATE DATABASE d LOCATION '/d' # The LOCATION of a schema
+          SHOW COLUMNS FROM t IN d # SHOW COLUMNS with a separate schema
+          SHOW CREATE TABLE t AS SERDE # AS SERDE
+          DESC TABLE t id # DESCRIBE of a column
+          DESCRIBE EXTENDED t PARTITION (p = 1) # DESCRIBE of a column or a partition
+          ALTER TABLE t DROP PARTITION (p = 0, a = 1, b = 2), PARTITION (p = 1) # Dropping several partitions
+          ALTER TABLE t PARTITION (p = 0) SET LOCATION '/d' # Altering one partition
+          ALTER TABLE t SET LOCATION '/d' # SET LOCATION
+          FROM t INSERT OVERWRITE TABLE u SELECT id # FROM ... INSERT
+          FROM t a INSERT INTO u SELECT id # FROM ... INSERT
+          MERGE WITH SCHEMA EVOLUTION INTO t USING u ON true WHEN MATCHED THEN DELETE # SCHEMA EVOLUTION
+          CREATE VIEW v WITH SCHEMA EVOLUTION AS SELECT 1 # WITH SCHEMA in a view
+          INSERT OVERWRITE DIRECTORY '/d' USING org.apache.spark.sql.json SELECT 1 # class name
+          SELECT * FROM t WITH (header = 'true') # WITH options
+          SELECT 1 AS 1st # starts with a digit
+          SELECT 1 AS 30d_total # starts with a digit
+          SELECT 1 !> 2 # The operator !>
+          SELECT CAST(NULL AS STRUCT<>) # A struct without fields
+          COMMENT ON DATABASE d IS 'x' # COMMENT ON DATABASE
+          DROP TEMPORARY VARIABLE x # DROP TEMPORARY VARIABLE
+          EXPLAIN COST SELECT 1 # EXPLAIN COST
+          SET spark.sql.caseSensitive = true # a value other than false
+          CREATE TABLE t (id INT); SELECT * FROM ${schema}.t.manifests # The metadata table manifests
+          CREATE TEMPORARY VIEW v AS SELECT 1 AS a; CREATE TABLE t LOCATION '${root}' AS SELECT * FROM v # CREATE TABLE AS with a location
+          SELECT * FROM read_files('${root}', format => 'json', schema => 'a INT, _corrupt_record STRING') # _corrupt_record
+          """)
+  void refusesAStatementByName(String script, String feature) {
+    assertError(script, ErrorCode.UNSUPPORTED_FEATURE, feature);
+  }
+
+  @Test
+  void formatsNumbersAndDatesAsJavaDoes() {
+    var random = new Random(42);
+    List<Double> doubles = new ArrayList<>(List.of(0.0, -0.0, 1e-3, 9.99e-4, 1e7, 9999999.999999, 0.1 + 0.2, -100.0));
+    List<Long> longs = new ArrayList<>(List.of(0L, -1L, 99L, 100L, -100L, 101L, Long.MIN_VALUE, Long.MAX_VALUE));
+    while (doubles.size() < 3000) {
+      longs.add(random.nextLong() >> random.nextInt(Long.SIZE));
+      doubles.add(longs.getLast() % 10_000_000_000_000L / Math.pow(10, random.nextInt(9)));
+    }
+    writeFile("in/0.csv", IntStream.range(0, longs.size())
+        .mapToObj(index -> "%s,%s,%s\n".formatted(longs.get(index), doubles.get(index), LocalDate.ofEpochDay(longs.get(index) % 700_000)))
+        .collect(Collectors.joining()));
+
+    assertThat(
+            runScripts(
+                """
+                SELECT count_if(string(bigint(_c0)) = _c0), count_if(string(double(_c1)) = _c1), count_if(string(date(_c2)) = _c2)
+                FROM csv.`${root}/in`\
+                """))
+        .isEqualTo("[[3000, 3000, 3000]]");
+  }
+}
