@@ -22,25 +22,25 @@ class StatementFormsTest extends SparkScriptFixture {
 
   @ParameterizedTest
   @CsvSource(
-      delimiter = '#',
+      delimiter = '|',
       quoteCharacter = '~',
       textBlock =
           """
-          SELECT partition.p, record_count, file_count FROM ${schema}.t.partitions # [[0, 3, 2], [1, 2, 1]]
-          SELECT DISTINCT content, file_format, spec_id FROM ${schema}.t.files # [[0, PARQUET, 0]]
-          SELECT count(*) FROM ${schema}.t.delete_files # [[0]]
-          ALTER TABLE t CREATE TAG a; DELETE FROM t; SELECT count(*) FROM ${schema}.t.tag_a # [[5]]
-          ALTER TABLE t REPLACE PARTITION FIELD p WITH truncate(10, id) AS tens; INSERT INTO t VALUES (25, 1); SELECT partition FROM ${schema}.t.partitions WHERE spec_id = 1 # [[[null, 20]]]
-          ALTER TABLE t ADD PARTITION FIELD bucket(4, id) AS shard; ALTER TABLE t DROP PARTITION FIELD shard; SELECT count(*) FROM t # [[5]]
-          ALTER TABLE t CHANGE COLUMN p p INT COMMENT 'x' FIRST; ALTER TABLE t CHANGE id k BIGINT; SELECT * FROM t WHERE k = 3 # [[1, 3]]
-          ALTER TABLE t WRITE DISTRIBUTED BY PARTITION; ALTER TABLE t WRITE LOCALLY ORDERED BY id; SELECT count(*) FROM t # [[5]]
-          INSERT INTO t VALUES (5, 1); ALTER TABLE t ADD COLUMN c INT; CALL system.expire_snapshots('${schema}.t', TIMESTAMP '2999-01-01', 2); SELECT count(*) FROM ${schema}.t.snapshots # [[2]]
-          CALL system.rewrite_data_files(table => '${schema}.t', options => map('min-input-files', '2')); SELECT count(*) FROM t # [[5]]
-          ALTER TABLE t DROP IF EXISTS PARTITION (p = 0) PURGE; SELECT id FROM t # [[1], [3]]
-          CREATE TABLE n (id INT) CLUSTERED BY (id) SORTED BY (id) INTO 4 BUCKETS ROW FORMAT DELIMITED FIELDS TERMINATED BY ','; INSERT INTO n VALUES (1); SELECT * FROM n # [[1]]
-          CREATE NAMESPACE n${schema} WITH PROPERTIES ('a' = 'b'); USE NAMESPACE n${schema}; SELECT current_database() = 'n${schema}', current_catalog() # [[true, spark_catalog]]
-          SET spark.sql.legacy.timeParserPolicy = CORRECTED; SELECT max(s) FROM (SELECT sum(id) OVER (DISTRIBUTE BY p SORT BY id) AS s FROM t) # [[6]]
-          SELECT regr_r2(id, id) FROM t # [[1.0]]
+          SELECT partition.p, record_count, file_count FROM ${schema}.t.partitions | [[0, 3, 2], [1, 2, 1]]
+          SELECT DISTINCT content, file_format, spec_id FROM ${schema}.t.files | [[0, PARQUET, 0]]
+          SELECT count(*) FROM ${schema}.t.delete_files | [[0]]
+          ALTER TABLE t CREATE TAG a; DELETE FROM t; SELECT count(*) FROM ${schema}.t.tag_a | [[5]]
+          ALTER TABLE t REPLACE PARTITION FIELD p WITH truncate(10, id) AS tens; INSERT INTO t VALUES (25, 1); SELECT partition FROM ${schema}.t.partitions WHERE spec_id = 1 | [[[null, 20]]]
+          ALTER TABLE t ADD PARTITION FIELD bucket(4, id) AS shard; ALTER TABLE t DROP PARTITION FIELD shard; SELECT count(*) FROM t | [[5]]
+          ALTER TABLE t CHANGE COLUMN p p INT COMMENT 'x' FIRST; ALTER TABLE t CHANGE id k BIGINT; SELECT * FROM t WHERE k = 3 | [[1, 3]]
+          ALTER TABLE t WRITE DISTRIBUTED BY PARTITION; ALTER TABLE t WRITE LOCALLY ORDERED BY id; SELECT count(*) FROM t | [[5]]
+          INSERT INTO t VALUES (5, 1); ALTER TABLE t ADD COLUMN c INT; CALL system.expire_snapshots('${schema}.t', TIMESTAMP '2999-01-01', 2); SELECT count(*) FROM ${schema}.t.snapshots | [[2]]
+          CALL system.rewrite_data_files(table => '${schema}.t', options => map('min-input-files', '2')); SELECT count(*) FROM t | [[5]]
+          ALTER TABLE t DROP IF EXISTS PARTITION (p = 0) PURGE; SELECT id FROM t | [[1], [3]]
+          CREATE TABLE n (id INT) CLUSTERED BY (id) SORTED BY (id) INTO 4 BUCKETS ROW FORMAT DELIMITED FIELDS TERMINATED BY ','; INSERT INTO n VALUES (1); SELECT * FROM n | [[1]]
+          CREATE NAMESPACE n${schema} WITH PROPERTIES ('a' = 'b'); USE NAMESPACE n${schema}; SELECT current_database() = 'n${schema}', current_catalog() | [[true, spark_catalog]]
+          SET spark.sql.legacy.timeParserPolicy = CORRECTED; SELECT max(s) FROM (SELECT sum(id) OVER (DISTRIBUTE BY p SORT BY id) AS s FROM t) | [[6]]
+          SELECT regr_r2(id, id) FROM t | [[1.0]]
           """)
   void runsAStatement(String script, String expectedRows) {
     assertThat(runScripts(TABLE + script)).isEqualTo(expectedRows);
@@ -48,35 +48,35 @@ class StatementFormsTest extends SparkScriptFixture {
 
   @ParameterizedTest
   @CsvSource(
-      delimiter = '#',
+      delimiter = '|',
       quoteCharacter = '~',
       textBlock =
           """
-          CREATE DATABASE d LOCATION '/d' # The LOCATION of a schema
-          SHOW COLUMNS FROM t IN d # SHOW COLUMNS with a separate schema
-          SHOW CREATE TABLE t AS SERDE # AS SERDE
-          DESC TABLE t id # DESCRIBE of a column
-          DESCRIBE EXTENDED t PARTITION (p = 1) # DESCRIBE of a column or a partition
-          ALTER TABLE t DROP PARTITION (p = 0, a = 1, b = 2), PARTITION (p = 1) # Dropping several partitions
-          ALTER TABLE t PARTITION (p = 0) SET LOCATION '/d' # Altering one partition
-          ALTER TABLE t SET LOCATION '/d' # SET LOCATION
-          FROM t INSERT OVERWRITE TABLE u SELECT id # FROM ... INSERT
-          FROM t a INSERT INTO u SELECT id # FROM ... INSERT
-          MERGE WITH SCHEMA EVOLUTION INTO t USING u ON true WHEN MATCHED THEN DELETE # SCHEMA EVOLUTION
-          CREATE VIEW v WITH SCHEMA EVOLUTION AS SELECT 1 # WITH SCHEMA in a view
-          INSERT OVERWRITE DIRECTORY '/d' USING org.apache.spark.sql.json SELECT 1 # class name
-          SELECT * FROM t WITH (header = 'true') # WITH options
-          SELECT 1 AS 1st # starts with a digit
-          SELECT 1 AS 30d_total # starts with a digit
-          SELECT 1 !> 2 # The operator !>
-          SELECT CAST(NULL AS STRUCT<>) # A struct without fields
-          COMMENT ON DATABASE d IS 'x' # COMMENT ON DATABASE
-          DROP TEMPORARY VARIABLE x # DROP TEMPORARY VARIABLE
-          EXPLAIN COST SELECT 1 # EXPLAIN COST
-          SET spark.sql.caseSensitive = true # a value other than false
-          CREATE TABLE t (id INT); SELECT * FROM ${schema}.t.manifests # The metadata table manifests
-          CREATE TEMPORARY VIEW v AS SELECT 1 AS a; CREATE TABLE t LOCATION '${root}' AS SELECT * FROM v # CREATE TABLE AS with a location
-          SELECT * FROM read_files('${root}', format => 'json', schema => 'a INT, _corrupt_record STRING') # _corrupt_record
+          CREATE DATABASE d LOCATION '/d' | The LOCATION of a schema
+          SHOW COLUMNS FROM t IN d | SHOW COLUMNS with a separate schema
+          SHOW CREATE TABLE t AS SERDE | AS SERDE
+          DESC TABLE t id | DESCRIBE of a column
+          DESCRIBE EXTENDED t PARTITION (p = 1) | DESCRIBE of a column or a partition
+          ALTER TABLE t DROP PARTITION (p = 0, a = 1, b = 2), PARTITION (p = 1) | Dropping several partitions
+          ALTER TABLE t PARTITION (p = 0) SET LOCATION '/d' | Altering one partition
+          ALTER TABLE t SET LOCATION '/d' | SET LOCATION
+          FROM t INSERT OVERWRITE TABLE u SELECT id | FROM ... INSERT
+          FROM t a INSERT INTO u SELECT id | FROM ... INSERT
+          MERGE WITH SCHEMA EVOLUTION INTO t USING u ON true WHEN MATCHED THEN DELETE | SCHEMA EVOLUTION
+          CREATE VIEW v WITH SCHEMA EVOLUTION AS SELECT 1 | WITH SCHEMA in a view
+          INSERT OVERWRITE DIRECTORY '/d' USING org.apache.spark.sql.json SELECT 1 | class name
+          SELECT * FROM t WITH (header = 'true') | WITH options
+          SELECT 1 AS 1st | starts with a digit
+          SELECT 1 AS 30d_total | starts with a digit
+          SELECT 1 !> 2 | The operator !>
+          SELECT CAST(NULL AS STRUCT<>) | A struct without fields
+          COMMENT ON DATABASE d IS 'x' | COMMENT ON DATABASE
+          DROP TEMPORARY VARIABLE x | DROP TEMPORARY VARIABLE
+          EXPLAIN COST SELECT 1 | EXPLAIN COST
+          SET spark.sql.caseSensitive = true; SELECT 1 | a value other than false
+          CREATE TABLE t (id INT); SELECT * FROM ${schema}.t.manifests | The metadata table manifests
+          CREATE TEMPORARY VIEW v AS SELECT 1 AS a; CREATE TABLE t LOCATION '${root}' AS SELECT * FROM v | CREATE TABLE AS with a location
+          SELECT * FROM read_files('${root}', format => 'json', schema => 'a INT, _corrupt_record STRING') | _corrupt_record
           """)
   void refusesAStatementByName(String script, String feature) {
     assertError(script, ErrorCode.UNSUPPORTED_FEATURE, feature);

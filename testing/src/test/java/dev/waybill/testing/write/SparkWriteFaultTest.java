@@ -53,7 +53,7 @@ class SparkWriteFaultTest {
   private static final Map<String, String> SETTINGS = Map.of("sql.dialect", "spark", "reuse.enabled", "false");
   private static final Map<String, String> ENVIRONMENT = Map.of("WAYBILL_CATALOG_GLUE_CREDENTIAL", SignatureFilter.ACCESS_KEY + ":" + SignatureFilter.SECRET_KEY);
 private static final int ROW_COUNT = 400_000;
-  private static final String ROWS = "SELECT id, 'l' || id AS label, int(id % 40) AS p FROM source";
+  private static final String ROWS = "SELECT id, 'l' || id AS label, int(id % 40) AS p FROM main.source";
   private static final String READ_DIRECTORY = "SELECT * FROM read_files('${root}/out', format => '%s', schema => '%s')";
   private static final String COLUMNS = "id BIGINT, label STRING, p INT";
 
@@ -72,12 +72,12 @@ private static final int ROW_COUNT = 400_000;
           new Scenario(
               "text",
               "INSERT OVERWRITE DIRECTORY '${root}/out' USING text SELECT 'old'",
-              "INSERT OVERWRITE DIRECTORY '${root}/out' USING text SELECT 'l' || id FROM source",
+              "INSERT OVERWRITE DIRECTORY '${root}/out' USING text SELECT 'l' || id FROM main.source",
               READ_DIRECTORY.formatted("text", "value STRING")),
           new Scenario(
               "external table",
               "CREATE EXTERNAL TABLE t (id BIGINT, label STRING) PARTITIONED BY (p INT) LOCATION '${root}/t'; INSERT INTO t VALUES (-1, 'a', 1), (-2, 'b', 99)",
-              "INSERT INTO t " + ROWS + "; INSERT OVERWRITE t PARTITION (p = 3) SELECT id, 'x' FROM source WHERE id < 9",
+              "INSERT INTO t " + ROWS + "; INSERT OVERWRITE t PARTITION (p = 3) SELECT id, 'x' FROM main.source WHERE id < 9",
               "SELECT * FROM t"),
           new Scenario(
               "alterations",
@@ -86,13 +86,13 @@ private static final int ROW_COUNT = 400_000;
               ALTER TABLE t CREATE TAG first; ALTER TABLE t RENAME COLUMN label TO name; ALTER TABLE t ALTER COLUMN p TYPE BIGINT;
               ALTER TABLE t ADD PARTITION FIELD p; ALTER TABLE t ADD COLUMN label STRING; DELETE FROM t WHERE id % 3 = 0;
               RESTORE TABLE t TO VERSION AS OF 'first'; ALTER TABLE t DROP COLUMN name; CREATE FUNCTION f(x BIGINT) RETURN x + 1;
-              INSERT INTO t SELECT f(id), 1, 'new' FROM source WHERE id < 100\
+              INSERT INTO t SELECT f(id), 1, 'new' FROM main.source WHERE id < 100\
               """,
               "SELECT *, (SELECT count(*) FROM ${schema}.t.snapshots) AS n FROM t"),
           new Scenario(
               "glue",
               "DELETE FROM glue.db.t",
-              "INSERT INTO glue.db.t SELECT id FROM source; UPDATE glue.db.t SET v = v + 1 WHERE v % 5 = 0",
+              "INSERT INTO glue.db.t SELECT id FROM main.source; UPDATE glue.db.t SET v = v + 1 WHERE v % 5 = 0",
               "SELECT * FROM glue.db.t"),
           overwriteDirectory("json"),
           new Scenario(
@@ -100,7 +100,7 @@ private static final int ROW_COUNT = 400_000;
               "SELECT 1",
               """
               CREATE TABLE t AS SELECT k, uuid() AS u, rand() AS r, s
-              FROM (SELECT id div 2 AS k, sum(rand()) AS s FROM source TABLESAMPLE (80 PERCENT) GROUP BY 1)\
+              FROM (SELECT id div 2 AS k, sum(rand()) AS s FROM main.source TABLESAMPLE (80 PERCENT) GROUP BY 1)\
               """,
               "SELECT * FROM t"));
 
