@@ -206,8 +206,8 @@ class ScriptTest extends WriteFixture {
         List.of(
             "SET query.pool = other",
             "SELECT IDENTIFIER('a; DROP TABLE t')",
-            "CREATE TABLE t (a INT) STORED AS textfile",
-            "CREATE TABLE t (a INT) CLUSTERED BY (a) INTO 4 BUCKETS",
+            "CREATE TABLE t (a INT) STORED AS sequencefile",
+            "CREATE TABLE t (a INT) CLUSTERED BY (a) INTO 4 BUCKETS LOCATION '/x'",
             "CREATE TABLE t USING parquet LOCATION '/x' AS SELECT 1",
             "ALTER TABLE t ADD PARTITION (a = 1) LOCATION '/x'",
             "ADD JAR /x.jar",
