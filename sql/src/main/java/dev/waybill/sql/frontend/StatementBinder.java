@@ -14,6 +14,7 @@ import dev.waybill.sql.frontend.binder.WriteBinder;
 import dev.waybill.sql.frontend.parser.SqlParser;
 import dev.waybill.sql.frontend.parser.SqlParser.CommentOptionContext;
 import dev.waybill.sql.frontend.parser.SqlParser.CreateContext;
+import dev.waybill.sql.frontend.parser.SqlParser.AddPartitionsContext;
 import dev.waybill.sql.frontend.parser.SqlParser.CreateFunctionContext;
 import dev.waybill.sql.frontend.parser.SqlParser.CreateSchemaContext;
 import dev.waybill.sql.frontend.parser.SqlParser.DescribeContext;
@@ -97,6 +98,7 @@ final class StatementBinder {
       case ShowSchemasContext show ->
           new AnalyzedStatement.ShowTables(createQuery(new ShowBinder(queries).bindSchemas(show)));
       case ShowCurrentSchemaContext _ -> createQuery(new ShowBinder(queries).bindCurrentSchema());
+case AddPartitionsContext addition -> new AnalyzedStatement.Describe(createQuery(new ShowBinder(queries).bindAddedPartitions(addition)));
 case ShowTableContext show ->
           new AnalyzedStatement.Describe(createQuery(new ShowBinder(queries).bindTable(show)));
       case DescribeContext describe ->

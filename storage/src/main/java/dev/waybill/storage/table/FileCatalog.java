@@ -1,5 +1,10 @@
 package dev.waybill.storage.table;
 
+import dev.waybill.common.type.Field;
+import java.util.Locale;
+import com.google.common.base.Splitter;
+import dev.waybill.common.type.Type;
+
 import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.error.WaybillException;
 import dev.waybill.storage.listing.LogBasedFormats;
@@ -119,10 +124,27 @@ public final class FileCatalog {
                         : TableFormats.getFormat(formatName)
                             .resolvePath(
                                 path,
-                                path.createFileFilter().and(filter),
-                                name,
-                                location,
-                                tables)));
+                                path.createFileFilter().and(filter), name, location, tables)))
+        .map(snapshot -> applyStringKeys(snapshot, path, tables));
+  }
+
+  private static TableSnapshot applyStringKeys(TableSnapshot snapshot, PathTable path, FileIndex tables) {
+    List<String> keys = Splitter.on('/').splitToList(path.options().getOrDefault(PathTable.STRING_KEYS, ""));
+    TableSchema schema = snapshot.schema();
+    List<Field> fields = new ArrayList<>(schema.fields());
+    for (int index : schema.partitionFieldIndexes()) {
+      if (keys.contains(fields.get(index).name().toLowerCase(Locale.ROOT))) {
+        fields.set(index, new Field(fields.get(index).name(), Type.VARCHAR));
+      }
+    }
+    return fields.equals(schema.fields())
+        ? snapshot
+        : tables.addSnapshot(
+            snapshot.name(),
+            snapshot.handle(),
+            new TableSchema(fields, schema.partitionFieldIndexes(), schema.unsupportedColumns(), schema.comparisonTypes(), schema.charLengths()),
+            snapshot.files(),
+            null);
   }
 
   /** {@code text} is the name of a table or of its file. */

@@ -43,6 +43,9 @@ public record PathTable(String uri, Map<String, String> options) {
   /** The name of a {@link HiveTable}, outside whose conventional partitions files are skipped. */
   public static final String METASTORE_TABLE = "metastore_table";
 
+  /** The lower-case partition keys, separated by slashes, that are strings whatever their values. */
+  public static final String STRING_KEYS = "string_keys";
+
   private static final String PREFIX = "path:";
   private static final Pattern ENCODED_NAME =
       Pattern.compile("(?:[^%&]|%\\p{XDigit}{2})*+(?:&\\w++=(?:[^%&]|%\\p{XDigit}{2})*+)*+");
@@ -77,6 +80,12 @@ public record PathTable(String uri, Map<String, String> options) {
             .map(option -> option.split("=", 2))
             .collect(
                 Collectors.toMap(option -> option[0], option -> option[1], (first, _) -> first)));
+  }
+
+  public PathTable withOption(String key, String value) {
+    Map<String, String> changed = new TreeMap<>(options);
+    changed.put(key, value);
+    return new PathTable(uri, changed);
   }
 
   public String encodeName() {

@@ -157,7 +157,7 @@ class SparkDifferenceTest {
   @ParameterizedTest
   @CsvSource({
     "INSERT INTO t REPLACE WHERE a = 1 SELECT 1, INSERT ... REPLACE WHERE",
-    "SELECT count(*) OVER (CLUSTER BY a) FROM t, CLUSTER BY in a window"
+    "SELECT * FROM t |> WHERE a, Pipe syntax"
   })
   void refusesAClauseByName(String sql, String name) {
     assertThatThrownBy(() -> cluster.runQuery(sql, Map.of("sql.dialect", "spark")))

@@ -41,6 +41,11 @@ class StatementFormsTest extends SparkScriptFixture {
           CREATE NAMESPACE n${schema} WITH PROPERTIES ('a' = 'b'); USE NAMESPACE n${schema}; SELECT current_database() = 'n${schema}', current_catalog() | [[true, spark_catalog]]
           SET spark.sql.legacy.timeParserPolicy = CORRECTED; SELECT max(s) FROM (SELECT sum(id) OVER (DISTRIBUTE BY p SORT BY id) AS s FROM t) | [[6]]
           SELECT regr_r2(id, id) FROM t | [[1.0]]
+          SELECT id, sum(id) OVER (CLUSTER BY p) FROM t WHERE id > 2 | [[3, 3], [4, 4]]
+          SELECT unix_seconds(session_window.end), count(*) FROM t GROUP BY session_window(timestamp_seconds(id * 10), if(id = 1, '25 seconds', '5 seconds')) | [[35, 3], [45, 1], [5, 1]]
+          SELECT unix_micros(window_time(window)), sum(c) FROM (SELECT window(timestamp_seconds(id), '2 seconds') AS w, count(*) AS c FROM t GROUP BY 1) GROUP BY window(w, '4 seconds') | [[3999999, 4], [7999999, 1]]
+          CREATE TABLE e (id INT) PARTITIONED BY (h STRING) LOCATION '${root}/e'; INSERT INTO e VALUES (1, '2026-03-01T08'), (2, '2026-03-01T09'); SELECT * FROM e WHERE h > '2026-03-01T08' | [[2, 2026-03-01T09]]
+          CREATE TABLE e (id INT) PARTITIONED BY (p INT) LOCATION '${root}/e'; INSERT INTO e SELECT * FROM t; ALTER TABLE e ADD PARTITION (p = 1) LOCATION '${root}/e/p=1/'; SELECT id FROM e WHERE p = 1 AND input_file_name() LIKE 'file://${root}/e/p=1/%' | [[1], [3]]
           """)
   void runsAStatement(String script, String expectedRows) {
     assertThat(runScripts(TABLE + script)).isEqualTo(expectedRows);
@@ -68,6 +73,8 @@ class StatementFormsTest extends SparkScriptFixture {
           SELECT * FROM t WITH (header = 'true') | WITH options
           SELECT 1 AS 1st | starts with a digit
           SELECT 1 AS 30d_total | starts with a digit
+          CREATE TABLE e (id INT) PARTITIONED BY (p INT) LOCATION '${root}/e'; ALTER TABLE e ADD PARTITION (p = 1) LOCATION '${root}/e/p=2' | its own LOCATION
+          SELECT input_file_name() FROM (SELECT 1 UNION SELECT 2) | input_file_name after
           SELECT 1 !> 2 | The operator !>
           SELECT CAST(NULL AS STRUCT<>) | A struct without fields
           COMMENT ON DATABASE d IS 'x' | COMMENT ON DATABASE
@@ -80,6 +87,33 @@ class StatementFormsTest extends SparkScriptFixture {
           """)
   void refusesAStatementByName(String script, String feature) {
     assertError(script, ErrorCode.UNSUPPORTED_FEATURE, feature);
+  }
+
+  @Test
+  void readsAndWritesNestedValuesAsHiveText() {
+    writeFile("t/0", "1,x,3|a:1,a:2,b,c:3:4|7\n||\n\\N|\\N\n");
+    String table =
+        """
+        CREATE TABLE t (l ARRAY<INT>, m MAP<STRING, STRING>, s STRUCT<a: INT, b: INT>) ROW FORMAT DELIMITED
+        FIELDS TERMINATED BY '124' COLLECTION ITEMS TERMINATED BY ',' MAP KEYS TERMINATED BY ':' LOCATION '${root}/t';
+        """;
+
+    assertThat(runScripts(table + "SELECT string(struct(*)) FROM t"))
+        .isEqualTo("[[{[1, null, 3], {a -> 1, b -> null, c -> 3:4}, {7, null}}], [{[], {}, {null, null}}], [{null, null, null}]]");
+    assertThat(runScripts("INSERT OVERWRITE t SELECT * FROM t; SELECT * FROM text.`${root}/t`").replace("\\N", "N"))
+        .isEqualTo("[[1,N,3|a:1,b:N,c:3:4|7,N], [N|N|N], [||N,N]]");
+  }
+
+  @Test
+  void writesTheRareTypesOfJson() {
+    assertThat(
+            runScripts(
+                """
+                INSERT OVERWRITE DIRECTORY '${root}/o' USING json
+                SELECT * FROM VALUES (X'01FF', 0.00000001BD, 'é\\n'), (NULL, NULL, NULL) AS v(b, d, `a"b`);
+                SELECT * FROM text.`${root}/o`\
+                """))
+        .isEqualTo("[[{\"b\":\"Af8=\",\"d\":1E-8,\"a\\\"b\":\"é\\n\"}], [{}]]");
   }
 
   @Test

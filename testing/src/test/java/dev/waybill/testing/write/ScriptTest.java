@@ -209,7 +209,6 @@ class ScriptTest extends WriteFixture {
             "CREATE TABLE t (a INT) STORED AS sequencefile",
             "CREATE TABLE t (a INT) CLUSTERED BY (a) INTO 4 BUCKETS LOCATION '/x'",
             "CREATE TABLE t USING parquet LOCATION '/x' AS SELECT 1",
-            "ALTER TABLE t ADD PARTITION (a = 1) LOCATION '/x'",
             "ADD JAR /x.jar",
             "SELECT * FROM xml.`/x`",
             "SELECT * FROM read_files('/x', format => 'csv', encoding => 'latin1')",

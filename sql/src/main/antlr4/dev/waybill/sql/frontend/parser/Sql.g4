@@ -43,6 +43,7 @@ statement
     | CREATE SCHEMA (IF NOT EXISTS)? name comment? (WITH identifier fileOptions)? # createSchema
     | DROP SCHEMA (IF EXISTS)? name (CASCADE | RESTRICT)?                      # dropSchema
     | ALTER (TABLE | VIEW) source=name RENAME TO target=name                   # renameObject
+    | ALTER TABLE name ADD (IF NOT EXISTS)? locatedPartition+                  # addPartitions
     | modification                                                             # modify
     | DROP (TABLE | VIEW) (IF EXISTS)? name PURGE?                             # drop
     | SHOW (TABLES | VIEWS) ((IN | FROM) name)? (LIKE? string)?                # showTables
@@ -129,6 +130,7 @@ partitionField
 tableProperty: propertyKey '='? (string | NUMBER | TRUE | FALSE);
 propertyKey: label ('.' label)*;
 partitionValues: PARTITION '(' partitionValue (',' partitionValue)* ')';
+locatedPartition: partitionValues (LOCATION string)?;
 partitionValue: identifier ('=' value)?;
 targetTable: name (AS? identifier)?;
 assignments: assignment (',' assignment)*;
@@ -320,7 +322,7 @@ filterClause: FILTER '(' WHERE? expression ')';
 
 over: OVER (identifier | windowDefinition);
 namedWindow: identifier AS windowDefinition;
-windowDefinition: '(' identifier?? ((PARTITION | DISTRIBUTE) BY expressions)? orderBy? frame? ')';
+windowDefinition: '(' identifier?? ((PARTITION | DISTRIBUTE | CLUSTER) BY expressions)? orderBy? frame? ')';
 frame
     : (ROWS | RANGE | GROUPS) (BETWEEN frameBound AND frameBound | frameBound)
       (EXCLUDE (CURRENT ROW | GROUP | TIES | NO OTHERS))?

@@ -53,6 +53,9 @@ sealed interface DeferredValue {
   /** A number that is unique for the row, and increases with the order of the input. */
   record RowNumber() implements DeferredValue {}
 
+  /** The URI of the file that has the row. */
+  record FileUri() implements DeferredValue {}
+
   /** A subquery whose plan has one output. */
   record ScalarSubquery(PlanNode plan) implements DeferredValue {}
 

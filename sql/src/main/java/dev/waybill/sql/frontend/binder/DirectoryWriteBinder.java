@@ -211,7 +211,9 @@ final class DirectoryWriteBinder {
 
   private Expression formatValue(NamedColumn column) {
     Expression value = column.getValue();
-    if (value.type().isNested() || value.type().equals(Type.VARBINARY)) {
+    if (value.type().isNested() && options.hasFormat("hive")) {
+      return new HiveNestedText(root.getQueryBinder(), options).formatValue(value);
+    } else if (value.type().isNested() || value.type().equals(Type.VARBINARY)) {
       throw FileOptions.createRefusal(
           "The column %s of type %s in a delimited file"
               .formatted(column.name(), spark.formatType(value)));

@@ -50,7 +50,7 @@ final class FileOptions {
           Map.entry("orc", COMMON_NAMES + "mergeschema orc.compress"),
           Map.entry("avro", COMMON_NAMES + "ignoreextension"),
           Map.entry("json", COMMON_NAMES + TIME_NAMES + "ignorenullfields multiline samplingratio"),
-          Map.entry("hive", COMMON_NAMES + "sep nullvalue linesep skip.header.line.count"),
+          Map.entry("hive", COMMON_NAMES + "sep itemsep keysep nullvalue linesep skip.header.line.count"),
           Map.entry(
               "csv",
               COMMON_NAMES
@@ -273,12 +273,19 @@ final class FileOptions {
     return options;
   }
 
-  private String getNullValue() {
+  String getNullValue() {
     return findValue("nullvalue").orElse(hasFormat("hive") ? "\\N" : "");
   }
 
   private String getDelimiter() {
-    String text = findValue("sep", "delim", "delimiter").orElse(hasFormat("hive") ? "\u0001" : ",");
+    return validateSeparator(findValue("sep", "delim", "delimiter").orElse(hasFormat("hive") ? "\u0001" : ","));
+  }
+
+  String getSeparator(String name, String defaultValue) {
+    return validateSeparator(findValue(name).orElse(defaultValue));
+  }
+
+  private static String validateSeparator(String text) {
     String delimiter =
         Map.of("\\t", "\t", "\\\\", "\\", "\\u0001", "\u0001").getOrDefault(text, text);
     if (!delimiter.matches("[\\x00-\\x7F&&[^\r\n]]")) {

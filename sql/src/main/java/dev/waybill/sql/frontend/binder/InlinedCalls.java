@@ -84,7 +84,7 @@ final class InlinedCalls {
         || SparkAggregateTable.findDefinition(name) != null
         || SPARK_TEMPLATES.containsKey(name)
         || name.matches(
-            "struct|grouping(_id)?|now|current_\\w+|reflect|java_method|monotonically_increasing_id|(session_)?window|range");
+            "struct|grouping(_id)?|now|current_\\w+|reflect|java_method|monotonically_increasing_id|input_file_name|(session_)?window|window_time|range");
   }
 
   /** Binds {@code text}, a Spark expression whose only names are the keys of {@code values}. */
@@ -128,8 +128,13 @@ final class InlinedCalls {
     } else if (isSpark && name.equals("monotonically_increasing_id")) {
       var _ = getArguments(0);
       return Optional.of(deferValue(binder, call, new DeferredValue.RowNumber()));
+    } else if (isSpark && name.equals("input_file_name")) {
+      var _ = getArguments(0);
+      return Optional.of(deferValue(binder, call, new DeferredValue.FileUri()));
     } else if (isSpark && name.matches("reflect|java_method")) {
       return Optional.of(bindMethod(getArguments(4)));
+    } else if (isSpark && name.equals("window_time") && call.arguments() != null) {
+      return Optional.of(TimeWindows.bindLastTime(binder, binder.bindExpression(getArguments(1).getFirst())));
     } else if (isSpark && TimeWindows.isWindowCall(call)) {
       return Optional.of(TimeWindows.findColumn(binder.getScope(), call));
     }
@@ -204,18 +209,19 @@ final class InlinedCalls {
 
   private static Column deferValue(
       ExpressionBinder binder, ParserRuleContext call, DeferredValue value) {
-    for (ParserRuleContext node = call;
+    boolean isUri = value instanceof DeferredValue.FileUri;
+for (ParserRuleContext node = call;
         node != null && !(node instanceof QueryContext);
         node = node.getParent()) {
       if ((node instanceof ArgumentContext argument && argument.lambdaParameters() != null)
           || (node instanceof ExpressionContext && node.getParent() instanceof JoinClauseContext)) {
         throw SqlException.createUnsupported(
-            call, "A random value in a lambda or a join condition");
+            call, (isUri ? "input_file_name" : "A random value") + " in a lambda or a join condition");
       }
     }
     return binder
         .getScope()
         .deferValue(
-            value, value, binder.getState().getColumnFactory().createColumn(Type.BIGINT), call);
+            value, value, binder.getState().getColumnFactory().createColumn(isUri ? Type.VARCHAR : Type.BIGINT), call);
   }
 }

@@ -1,5 +1,7 @@
 package dev.waybill.sql.frontend.binder;
 
+import java.util.stream.Collectors;
+
 import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.error.WaybillException;
 import dev.waybill.common.setting.DialectOptions;
@@ -103,6 +105,14 @@ final class PathBinder {
         options.describeScan(
             fields.isEmpty() ? untypedNames : Lists.map(storedFields, Field::name),
             !fields.isEmpty());
+    String stringKeys =
+        (options.findValue(FileOptions.PARTITION_COUNT).isPresent() ? fields.subList(storedFields.size(), fields.size()) : fields).stream()
+            .filter(field -> field.type().equals(Type.VARCHAR))
+            .map(field -> Syntax.foldCase(field.name()))
+            .collect(Collectors.joining("/"));
+    if (!stringKeys.isEmpty() && path.options().containsKey(PathTable.FORMAT)) {
+      path = path.withOption(PathTable.STRING_KEYS, stringKeys);
+    }
     Optional<TableSnapshot> table = state.findTable(path.encodeName());
     if (table.isEmpty()
         && options.findValue(FileOptions.PARTITION_COUNT).isPresent()
@@ -121,10 +131,11 @@ final class PathBinder {
     Relation scan = new FromBinder(queries).createScan(table.get());
     List<NamedColumn> columns = new ArrayList<>();
     if (fields.isEmpty()) {
-      scan.columns().stream()
-          .filter(column -> !isInPattern(column, path))
-          .map(this::convertInferredColumn)
-          .forEach(columns::add);
+      for (NamedColumn column : scan.columns()) {
+        if (!isInPattern(column, path)) {
+          columns.add(convertInferredColumn(column));
+        }
+      }
       return new Relation(scan.plan(), columns, List.of());
     }
     return bindDeclaredColumns(scan, table.get(), fields, path);
@@ -239,16 +250,8 @@ final class PathBinder {
   }
 
   private NamedColumn convertPartitionColumn(Column stored, Field field) {
-    Type type = stored.type();
-    if (field.type().equals(Type.VARCHAR)
-        && !(type.equals(Type.VARCHAR) || type.equals(Type.DATE) || type.isInteger())) {
-      return NamedColumn.ofUnreadable(
-          field.name(),
-          "The partition column %s of %s is not supported as a string, because its values are read as %s"
-              .formatted(field.name(), clauses.path(), type));
-    }
     return NamedColumn.of(
-        field.name(), type.equals(field.type()) ? stored : spark.createCast(stored, field.type()));
+        field.name(), stored.type().equals(field.type()) ? stored : spark.createCast(stored, field.type()));
   }
 
   private Expression convertValue(Expression value, Field field) {
@@ -292,7 +295,9 @@ final class PathBinder {
   /** A text that does not have the declared type is NULL, unless the mode is FAILFAST. */
   private Expression parseText(Expression text, Field field) {
     Type type = field.type();
-    if (type.isNested()) {
+    if (type.isNested() && options.hasFormat("hive")) {
+      return new HiveNestedText(queries, options).parseValue(text, type);
+    } else if (type.isNested()) {
       throw FileOptions.createRefusal(
           "The nested column %s in a delimited file".formatted(field.name()));
     }

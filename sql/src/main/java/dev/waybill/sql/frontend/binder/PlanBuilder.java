@@ -248,6 +248,8 @@ final class PlanBuilder {
       case MarkSubquery subquery -> joinMarkSubquery(column, subquery, guard);
       case DeferredValue.RowHash(long seed) ->
           addRowValue(column, new RowIdentity(state).addHash(getPlan(), seed));
+      case DeferredValue.FileUri _ ->
+          addRowValue(column, new RowIdentity(state).addFileUri(getPlan()));
       case DeferredValue.RowNumber _ ->
           addRowValue(
               column,

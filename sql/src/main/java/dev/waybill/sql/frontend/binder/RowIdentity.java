@@ -1,4 +1,11 @@
 package dev.waybill.sql.frontend.binder;
+import com.google.common.net.UrlEscapers;
+
+import dev.waybill.plan.node.ConstantRows;
+import dev.waybill.storage.table.DataFile;
+import dev.waybill.plan.node.JoinType;
+import dev.waybill.sql.frontend.parser.SqlLimits;
+import dev.waybill.storage.table.TableSnapshot;
 
 import static dev.waybill.sql.frontend.algebra.LogicalPlans.concatenate;
 
@@ -34,6 +41,8 @@ record RowIdentity(BindingState state) {
   /** {@code plan} has the rows and the columns of the original plan, and those of {@code value}. */
   record Result(PlanNode plan, Expression value) {}
 
+  private static final int MAX_NAMED_FILE_COUNT = 100_000;
+
   private record IdentifiedPlan(PlanNode plan, List<Column> columns) {}
 
   Result addHash(PlanNode plan, long seed) {
@@ -54,6 +63,39 @@ record RowIdentity(BindingState state) {
               LogicalPlans.appendRowNumber(plan, List.of(), ordering, number),
               FunctionRegistry.resolveCall("-", number, Literal.of(Type.BIGINT, 1L)));
         });
+  }
+
+  /** Joins the rows of a scan with the list of its files, by the file index of their positions. */
+  Result addFileUri(PlanNode plan) {
+    PlanNode source = plan;
+    while (source instanceof Filter || source instanceof Project || (source instanceof Window window && !isOrdinal(window))) {
+      source = source.inputs().getFirst();
+    }
+    if (source instanceof ConstantRows) {
+      return new Result(plan, Literal.of(Type.VARCHAR, ""));
+    }
+    Optional<IdentifiedPlan> rows = findIdentity(plan).filter(found -> found.columns().size() == 1);
+    if (!(source instanceof Scan scan) || rows.isEmpty()) {
+      throw FileOptions.createRefusal("input_file_name after a join, union or aggregation, or of a table that Waybill created,");
+    }
+    TableSnapshot table = Objects.requireNonNull(state.getScannedTables().get(scan.tableName()));
+    SqlLimits.checkLimit("number of files for input_file_name", table.files().getFileCount(), MAX_NAMED_FILE_COUNT);
+    List<List<Literal>> files = new ArrayList<>();
+    for (DataFile file : table.files()) {
+      String uri = DataFile.resolveUri(table.uri(), file.path());
+      files.add(
+          List.of(
+              Literal.of(Type.BIGINT, (long) files.size()),
+              Literal.of(Type.VARCHAR, (uri.startsWith("/") ? "file://" : "") + UrlEscapers.urlFragmentEscaper().escape(uri))));
+    }
+    List<Column> outputs = Lists.map(List.of(Type.BIGINT, Type.VARCHAR), state.getColumnFactory()::createColumn);
+    Expression fileIndex =
+        FunctionRegistry.resolveCall("//", rows.get().columns().getFirst(), Literal.of(Type.BIGINT, 1L << Scan.ROW_INDEX_BITS));
+    var projection = new ProjectionBuilder(rows.get().plan(), state.getColumnFactory());
+    Expression condition = FunctionRegistry.resolveCall("=", projection.addColumn(fileIndex), outputs.getFirst());
+    return new Result(
+        LogicalPlans.createJoin(JoinType.LEFT, projection.build(), new ConstantRows(files, outputs), List.of(condition)),
+        outputs.getLast());
   }
 
   private Optional<IdentifiedPlan> findIdentity(PlanNode plan) {

@@ -1,5 +1,7 @@
 package dev.waybill.sql.frontend.binder;
 
+import dev.waybill.storage.table.PathTable;
+
 import dev.waybill.common.setting.DialectOptions;
 
 import com.google.common.base.Joiner;
@@ -13,6 +15,8 @@ import dev.waybill.sql.frontend.binder.RootQueryBinder.BoundQuery;
 import dev.waybill.sql.frontend.parser.FileClauses;
 import dev.waybill.sql.frontend.parser.SqlException;
 import dev.waybill.sql.frontend.parser.SqlParser.DescribeContext;
+import dev.waybill.sql.frontend.parser.SqlParser.AddPartitionsContext;
+import dev.waybill.sql.frontend.parser.SqlParser.LocatedPartitionContext;
 import dev.waybill.sql.frontend.parser.SqlParser.QueryStatementContext;
 import dev.waybill.sql.frontend.parser.SqlParser.ShowSchemasContext;
 import dev.waybill.sql.frontend.parser.SqlParser.ShowTableContext;
@@ -65,7 +69,10 @@ public final class ShowBinder {
     }
     String prefix = state.resolveName(schema + ".t").replaceFirst("t$", "");
     return createQuery(
-        List.of("namespace", syntax.TABLES() == null ? "viewName" : "tableName"),
+        List.of(
+            new Field("namespace", Type.VARCHAR),
+            new Field(syntax.TABLES() == null ? "viewName" : "tableName", Type.VARCHAR),
+            new Field("isTemporary", Type.BOOLEAN)),
         names
             .filter(name ->
                 !state.isTemporary(name)
@@ -76,7 +83,7 @@ public final class ShowBinder {
                     || (state.findViewText(name) != null && !root.isExternalTable(name)))
             .map(name -> name.substring(prefix.length()))
             .filter(compilePattern(syntax.string()))
-            .map(name -> List.of(schema, name)));
+            .map(name -> List.of(schema, name, false)).toList());
   }
 
   public BoundQuery bindCurrentSchema() {
@@ -190,6 +197,32 @@ public final class ShowBinder {
               "[" + Joiner.on(',').withKeyValueSeparator('=').join(properties) + "]");
         });
     return createQuery(List.of("col_name", "data_type", "comment"), rows.stream());
+  }
+
+  /** A partition at its default location is visible already, so this only refuses any other. */
+  public BoundQuery bindAddedPartitions(AddPartitionsContext syntax) {
+// This reports an unknown table.
+var _ = new FromBinder(new QueryBinder(state.createDescribingState())).bindTableName(syntax.name());
+    String name = root.resolveName(syntax.name());
+    Optional<String> tableUri =
+        ExternalTables.findView(state, name).filter(_ -> state.findHiveTable(name).isEmpty()).map(view -> ExternalTables.getClauses(view).path());
+    for (LocatedPartitionContext partition : syntax.locatedPartition()) {
+      Map<String, String> texts = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+      partition.partitionValues().partitionValue().stream()
+          .filter(value -> value.value() != null)
+          .forEach(value ->
+              texts.put(
+                  Syntax.getIdentifier(value.identifier()),
+                  Syntax.findNodes(value, StringContext.class).stream().map(Syntax::getStringValue).findFirst().orElse(value.value().getText())));
+      String path = listPartitionColumns(name).stream().map(column -> "/" + column + "=" + texts.get(column)).collect(Collectors.joining());
+      if (partition.string() != null
+          && !tableUri
+              .map(uri -> new PathTable(uri + path, Map.of()))
+              .equals(Optional.of(new PathTable(Syntax.getStringValue(partition.string()), Map.of())))) {
+        throw SqlException.createUnsupported(partition, "A partition with its own LOCATION, instead of KEY=VALUE below that of an external table,");
+      }
+    }
+    return createQuery(List.of("status"), Stream.of(List.of("OK")));
   }
 
   /** The partitions are those that have rows, so a query finds them. It reads no stored column. */
@@ -328,11 +361,14 @@ public final class ShowBinder {
   }
 
   private BoundQuery createQuery(List<String> names, Stream<List<String>> rows) {
+    return createQuery(Lists.map(names, name -> new Field(name, Type.VARCHAR)), rows.toList());
+  }
+
+  private BoundQuery createQuery(List<Field> fields, List<? extends List<?>> rows) {
     var plan =
         new ConstantRows(
-            rows.map(row -> Lists.map(row, text -> Literal.of(Type.VARCHAR, text))).toList(),
-            Lists.map(names, _ -> state.getColumnFactory().createColumn(Type.VARCHAR)));
-    return new BoundQuery(
-        plan, Lists.map(names, name -> new Field(name, Type.VARCHAR)), Map.of(), List.of());
+            Lists.map(rows, row -> IntStream.range(0, fields.size()).mapToObj(index -> Literal.of(fields.get(index).type(), row.get(index))).toList()),
+            Lists.map(fields, field -> state.getColumnFactory().createColumn(field.type())));
+    return new BoundQuery(plan, fields, Map.of(), List.of());
   }
 }

@@ -60,7 +60,7 @@ final class TableDefinitionBinder {
           "Creating a table in the format %s without a LOCATION".formatted(clauses.format()));
     }
     clauses.options().keySet().stream()
-        .filter(key -> !key.matches(FileClauses.IS_HIVE_TABLE + "|.*compression|sep|linesep|nullvalue"))
+        .filter(key -> !key.matches(FileClauses.IS_HIVE_TABLE + "|.*compression|\\w*sep|nullvalue"))
         .findFirst()
         .ifPresent(key -> {
           throw createUnsupported(

@@ -1,5 +1,7 @@
 package dev.waybill.sql.frontend.binder;
 
+import dev.waybill.sql.frontend.parser.SqlParser.ColumnReferenceContext;
+
 import com.google.common.collect.Iterables;
 import dev.waybill.common.setting.DialectOptions;
 import dev.waybill.common.type.Field;
@@ -99,6 +101,11 @@ final class TimeWindows {
     return column.getValue();
   }
 
+  /** Returns the last time that belongs to {@code window}. */
+  static Expression bindLastTime(ExpressionBinder binder, Expression window) {
+    return InlinedCalls.bindTemplate(binder, "w.`end` - INTERVAL 1 MICROSECOND", Map.of("w", window));
+  }
+
   private static void collectCalls(ParserRuleContext node, List<FunctionCallContext> calls) {
     if (node instanceof FunctionCallContext call && isWindowCall(call)) {
       calls.add(call);
@@ -116,6 +123,9 @@ final class TimeWindows {
           "Expected window(time, duration [, slide [, offset]]) or session_window(time, gap)");
     }
     addValue("time", binder -> binder.bindExpression(arguments.getFirst()));
+    if (getValue("time").type() instanceof StructType) {
+      addValue("time", binder -> bindLastTime(binder, getValue("time")));
+    }
     boolean isLocal = getValue("time").type().equals(Type.TIMESTAMP);
     // A local time counts from the epoch as if it were UTC.
     addValue(
@@ -129,7 +139,7 @@ final class TimeWindows {
     if (name.equals("window")) {
       addFixedWindows(arguments.stream().skip(1).map(this::evaluateMicros).toList());
     } else {
-      addSessions(evaluateMicros(arguments.getLast()));
+      addSessions(arguments.getLast());
     }
     var localType =
         new StructType(
@@ -184,12 +194,19 @@ final class TimeWindows {
   }
 
   /** A session is formed from the rows that pass WHERE and have equal values of the other keys. */
-  private void addSessions(long gap) {
-    if (select.groupBy() == null || gap <= 0) {
-      throw SqlException.createInvalid(
-          call, "session_window belongs in GROUP BY, and requires a positive gap");
+  private void addSessions(ExpressionContext gap) {
+    boolean isConstant = Syntax.findNodes(gap, ColumnReferenceContext.class).isEmpty();
+    if (select.groupBy() == null || (isConstant && evaluateMicros(gap) <= 0)) {
+      throw SqlException.createInvalid(call, "session_window belongs in GROUP BY, and requires a positive gap");
     }
     addFilter(binder -> binder.bindCondition(select.where));
+    if (isConstant) {
+      addTemplate("expiry", "t + %dL".formatted(evaluateMicros(gap)));
+    } else {
+      addValue("gap", binder -> binder.bindExpression(gap));
+      addTemplate("expiry", getValue("gap").type().equals(Type.VARCHAR) ? "unix_micros(time + CAST(gap AS INTERVAL))" : "unix_micros(time + gap)");
+      addFilter(binder -> InlinedCalls.bindTemplate(binder, "expiry > t", values));
+    }
     var keys = new StringJoiner(", ", "PARTITION BY ", "").add("0");
     for (GroupingElementContext element : select.groupBy().groupingElement()) {
       if (!(element instanceof SimpleGroupingContext key)
@@ -202,11 +219,10 @@ final class TimeWindows {
         keys.add(keyName);
       }
     }
-    addTemplate("previous", "lag(t) OVER (%s ORDER BY t)".formatted(keys));
-    addTemplate(
-        "first", "max(if(t - previous <= %dL, NULL, t)) OVER (%s ORDER BY t)".formatted(gap, keys));
-    addTemplate("latest", "max(t) OVER (%s, first)".formatted(keys));
-    addTemplate("window", BOUNDS.formatted("latest + %dL".formatted(gap)));
+    addTemplate("previous", "max(expiry) OVER (%s ORDER BY t ROWS BETWEEN UNBOUNDED PRECEDING AND 1 PRECEDING)".formatted(keys));
+    addTemplate("first", "max(if(t <= previous, NULL, t)) OVER (%s ORDER BY t)".formatted(keys));
+    addTemplate("latest", "max(expiry) OVER (%s, first)".formatted(keys));
+    addTemplate("window", BOUNDS.formatted("latest"));
   }
 
   private long evaluateMicros(ExpressionContext syntax) {

@@ -1,5 +1,8 @@
 package dev.waybill.sql.frontend.parser;
 
+import com.google.common.collect.ImmutableMap;
+import dev.waybill.sql.frontend.parser.SqlParser;
+
 import dev.waybill.sql.frontend.parser.SqlParser.ArgumentContext;
 import dev.waybill.sql.frontend.parser.SqlParser.BooleanLiteralContext;
 import dev.waybill.sql.frontend.parser.SqlParser.ComparisonContext;
@@ -64,9 +67,9 @@ public record FileClauses(String path, String format, Map<String, String> option
           "plain_json",
           "read_parquet",
           "plain_parquet");
-  private static final Map<String, String> HIVE_PROPERTIES =
-      Map.of(
-          "field.delim", "sep",
+  /** Hive before 3.0 misspells {@code collection.delim}. */
+private static final Map<String, String> HIVE_PROPERTIES =
+      ImmutableMap.<String, String>builder().put("collection.delim", "itemsep").put("colelction.delim", "itemsep").put("mapkey.delim", "keysep").putAll(Map.of("field.delim", "sep",
           "serialization.null.format", "nullvalue",
           "escape.delim", "escaped by",
           "line.delim", "linesep",
@@ -74,7 +77,7 @@ public record FileClauses(String path, String format, Map<String, String> option
           "quotechar", "quote",
           "escapechar", "escape",
           "skip.header.line.count", "skip.header.line.count",
-          "skip.footer.line.count", "skip.footer.line.count");
+          "skip.footer.line.count", "skip.footer.line.count")).buildOrThrow();
 
   /** Returns the files of a reference such as {@code parquet.`/data/t`}. */
   public static Optional<FileClauses> findPath(NameContext name) {
@@ -228,6 +231,11 @@ public record FileClauses(String path, String format, Map<String, String> option
           Optional.ofNullable(properties.get(property))
               .ifPresent(value -> options.put(key, value)));
     }
+    if (format.equals("hive")) {
+      Optional.ofNullable(properties.get("serialization.format")).ifPresent(value -> options.putIfAbsent("sep", value));
+      // Hive takes digits as the code of a separator.
+      options.replaceAll((key, value) -> key.endsWith("sep") && value.matches("\\d{1,3}") ? Character.toString(Integer.parseInt(value)) : value);
+    }
   }
 
   /** {@code name} is a keyword, or the class of an input format or a serializer. */
@@ -250,9 +258,10 @@ public record FileClauses(String path, String format, Map<String, String> option
       case SqlParser.FIELDS -> properties.put("field.delim", value);
       case SqlParser.LINES -> properties.put("line.delim", value);
       case SqlParser.ESCAPED -> properties.put("escape.delim", value);
-      case SqlParser.NULL -> properties.put("serialization.null.format", value);
-      // The others apply to nested values, which text tables refuse.
-      default -> {}
+      // Spark parses this clause and ignores it, so its files have the default text.
+ case SqlParser.NULL -> {}
+      case SqlParser.COLLECTION -> properties.put("collection.delim", value);
+ default -> properties.put("mapkey.delim", value);
     }
   }
 

@@ -3,6 +3,7 @@ package dev.waybill.sql.frontend.parser;
 import dev.waybill.common.setting.DialectOptions;
 import dev.waybill.sql.frontend.parser.SqlParser.CommonTableContext;
 import dev.waybill.sql.frontend.parser.SqlParser.CreateContext;
+import dev.waybill.sql.frontend.parser.SqlParser.AddPartitionsContext;
 import dev.waybill.sql.frontend.parser.SqlParser.DescribeContext;
 import dev.waybill.sql.frontend.parser.SqlParser.FunctionCallContext;
 import dev.waybill.sql.frontend.parser.SqlParser.FunctionSchemaContext;
@@ -196,6 +197,7 @@ public final class TableReferences {
         || parent instanceof TableQueryContext
         || parent instanceof DescribeContext
         || parent instanceof LikeClauseContext
+|| parent instanceof AddPartitionsContext
         || parent instanceof ShowTableContext;
   }
 }
