@@ -3,7 +3,9 @@ package dev.waybill.common.io;
 /**
  * How rows of strings are written as lines, with the conventions of Spark's CSV writer.
  *
- * @param suffix ends each file name, and selects the compression by {@code .gz} or {@code .bz2}. With {@code .json}, each column has the JSON text of the member with its name, or NULL to omit that
+ * @param suffix ends each file name, and selects the compression by {@code .gz} or {@code .bz2}.
+ *     With {@code .json}, each column has the JSON text of the member with its name, or NULL to
+ *     omit that
  * @param quote empty if values are written as they are
  * @param emptyValue the text of an empty string
  * @param escapesQuotes whether a value with a quote is quoted

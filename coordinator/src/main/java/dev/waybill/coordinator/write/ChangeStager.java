@@ -99,7 +99,8 @@ final class ChangeStager {
       case TableChange.Expire expiry -> {
         SnapshotExpiry.expireSnapshots(
             staged,
-            request.timeMillis(), expiry,
+            request.timeMillis(),
+            expiry,
             request.pinnedSnapshotIds().get(),
             obsoletePaths::add);
       }

@@ -1,14 +1,13 @@
 package dev.waybill.coordinator.write;
 
-import java.util.Map;
-import dev.waybill.storage.table.TableHistory;
-
 import dev.waybill.plan.stage.TableChange;
+import dev.waybill.storage.table.TableHistory;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -42,11 +41,13 @@ final class SnapshotExpiry {
    */
   static void expireSnapshots(
       StagedTable staged,
-      long nowMillis, TableChange.Expire expiry, Set<Long> pinnedIds,
+      long nowMillis,
+      TableChange.Expire expiry,
+      Set<Long> pinnedIds,
       Consumer<String> obsoleteFileListener) {
     TableMetadata table = staged.current();
     long retentionMillis = expiry.retentionMillis();
-long cutoffMillis =
+    long cutoffMillis =
         nowMillis
             - (retentionMillis == TableChange.Expire.TABLE_RETENTION
                 ? getRetentionMillis(table)
@@ -74,7 +75,8 @@ long cutoffMillis =
       if (remainingCount > 0) {
         retainedIds.add(id);
         Map<String, String> summary = table.snapshot(id).summary();
-        remainingCount -= summary != null && summary.containsKey(TableHistory.ALTERATION_PROPERTY) ? 0 : 1;
+        remainingCount -=
+            summary != null && summary.containsKey(TableHistory.ALTERATION_PROPERTY) ? 0 : 1;
       }
     }
     TableMetadata.Builder expired = TableMetadata.buildFrom(table);

@@ -1,9 +1,8 @@
 package dev.waybill.coordinator.write;
 
-import com.google.common.base.Strings;
-
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.base.Strings;
 import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.error.WaybillException;
 import dev.waybill.common.type.Field;
@@ -123,7 +122,8 @@ public final class TableAlterations {
         yield properties.set(key, value);
       }
       case Alteration.RemoveProperty(var key) -> properties.remove(checkKey(key));
-      case Alteration.AddPartitionField(var field, var name) -> changePartitioning().addField(Strings.emptyToNull(name), createTerm(field));
+      case Alteration.AddPartitionField(var field, var name) ->
+          changePartitioning().addField(Strings.emptyToNull(name), createTerm(field));
       case Alteration.DropPartitionField(var field) ->
           field.transform() == Transform.IDENTITY
                   && table.spec().fields().stream()

@@ -1,7 +1,5 @@
 package dev.waybill.function.cast;
 
-import dev.waybill.function.kernel.NumberTexts;
-
 import dev.waybill.common.error.WaybillException;
 import dev.waybill.common.type.Type;
 import dev.waybill.common.type.TypeKind;
@@ -9,6 +7,7 @@ import dev.waybill.common.vector.Vector;
 import dev.waybill.function.json.JsonSerializer;
 import dev.waybill.function.kernel.Kernel;
 import dev.waybill.function.kernel.NestedFormatter;
+import dev.waybill.function.kernel.NumberTexts;
 import dev.waybill.function.kernel.Row;
 import dev.waybill.function.kernel.RowKernel;
 import dev.waybill.function.kernel.ValueFormatter;

@@ -1,9 +1,12 @@
 package dev.waybill.function.kernel;
 
-import java.time.LocalDate;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-/** Formats the usual integers, doubles and dates as Java does, without a String. Not thread-safe. */
+import java.time.LocalDate;
+
+/**
+ * Formats the usual integers, doubles and dates as Java does, without a String. Not thread-safe.
+ */
 public final class NumberTexts {
   /** Java prints the doubles of this range without an exponent. */
   private static final double MIN_PLAIN_DOUBLE = 1e-3;
@@ -28,7 +31,8 @@ public final class NumberTexts {
   public void setDouble(Row row, double value) {
     double magnitude = Math.abs(value);
     double scaled = Math.rint(magnitude * FRACTION_FACTOR);
-    if (!(magnitude >= MIN_PLAIN_DOUBLE && magnitude < PLAIN_DOUBLE_LIMIT) || scaled / FRACTION_FACTOR != magnitude) {
+    if (!(magnitude >= MIN_PLAIN_DOUBLE && magnitude < PLAIN_DOUBLE_LIMIT)
+        || scaled / FRACTION_FACTOR != magnitude) {
       row.setString(Double.toString(value));
       return;
     }

@@ -1,7 +1,5 @@
 package dev.waybill.function.spark;
 
-import dev.waybill.function.kernel.NumberTexts;
-
 import static dev.waybill.common.type.Type.BOOLEAN;
 import static dev.waybill.common.type.Type.DATE;
 import static dev.waybill.common.type.Type.MAX_DECIMAL_PRECISION;
@@ -17,6 +15,7 @@ import dev.waybill.common.type.Type;
 import dev.waybill.common.vector.Values;
 import dev.waybill.function.FunctionSet;
 import dev.waybill.function.cast.Casts;
+import dev.waybill.function.kernel.NumberTexts;
 import dev.waybill.function.kernel.Row;
 import dev.waybill.function.kernel.RowFunction;
 import dev.waybill.function.kernel.WordKernel;
@@ -89,7 +88,9 @@ record CastKernels(Type source, Type target, ZoneId zone, boolean isLegacy) {
   private RowFunction selectConversion() {
     if (target.equals(VARCHAR) && (source.equals(DATE) || source.equals(Type.DOUBLE))) {
       var texts = new NumberTexts();
-      return source.equals(DATE) ? row -> texts.setDate(row, row.getLong(0)) : row -> texts.setDouble(row, row.getDouble(0));
+      return source.equals(DATE)
+          ? row -> texts.setDate(row, row.getLong(0))
+          : row -> texts.setDouble(row, row.getDouble(0));
     } else if (target.equals(VARCHAR)) {
       var formatter = new SparkText(zone, isLegacy);
       return row ->

@@ -40,7 +40,10 @@ public sealed interface TableChange {
    */
   record Compact(List<PartitionValue> values) implements TableChange {}
 
-  /** Removes the snapshots that were replaced at least {@code retentionMillis} ago, except the latest {@code keptCount}. */
+  /**
+   * Removes the snapshots that were replaced at least {@code retentionMillis} ago, except the
+   * latest {@code keptCount}.
+   */
   record Expire(long retentionMillis, int keptCount) implements TableChange {
     /** The value of {@code retentionMillis} that selects the table's own retention. */
     public static final long TABLE_RETENTION = -1;

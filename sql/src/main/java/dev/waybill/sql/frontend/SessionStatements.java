@@ -106,10 +106,17 @@ public final class SessionStatements {
     }
     boolean isVariable =
         isSpark && !(key.contains(".") && SETTING_GROUPS.contains(key.split("\\.", -1)[0]));
-    if (isVariable || TUNING_KEY.matcher(key).matches() || assignment.group(4).equalsIgnoreCase(FIXED_VALUES.get(key))) {
+    if (isVariable
+        || TUNING_KEY.matcher(key).matches()
+        || assignment.group(4).equalsIgnoreCase(FIXED_VALUES.get(key))) {
       return Map.of();
     } else if (key.matches("(spark|hive)\\..*") && !SPARK_KEYS.containsKey(key)) {
-      throw createRefusal("The property " + assignment.group(1) + (FIXED_VALUES.containsKey(key) ? " with a value other than " + FIXED_VALUES.get(key) : ""));
+      throw createRefusal(
+          "The property "
+              + assignment.group(1)
+              + (FIXED_VALUES.containsKey(key)
+                  ? " with a value other than " + FIXED_VALUES.get(key)
+                  : ""));
     }
     return Map.of(SPARK_KEYS.getOrDefault(key, key), assignment.group(4));
   }

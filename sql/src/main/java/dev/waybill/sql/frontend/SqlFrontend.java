@@ -138,7 +138,8 @@ public final class SqlFrontend {
           default -> null;
         },
         statement instanceof CreateContext create
-            && (create.VIEW() != null || (create.query() == null && TableReferences.definesExternalTable(create))),
+            && (create.VIEW() != null
+                || (create.query() == null && TableReferences.definesExternalTable(create))),
         statement instanceof CreateContext create && create.TEMPORARY() != null,
         (statement instanceof CreateContext create && create.EXISTS() != null)
             || (statement instanceof CreateSchemaContext schema && schema.EXISTS() != null),

@@ -12,9 +12,9 @@ import dev.waybill.sql.frontend.binder.ShowBinder;
 import dev.waybill.sql.frontend.binder.StatementParameters;
 import dev.waybill.sql.frontend.binder.WriteBinder;
 import dev.waybill.sql.frontend.parser.SqlParser;
+import dev.waybill.sql.frontend.parser.SqlParser.AddPartitionsContext;
 import dev.waybill.sql.frontend.parser.SqlParser.CommentOptionContext;
 import dev.waybill.sql.frontend.parser.SqlParser.CreateContext;
-import dev.waybill.sql.frontend.parser.SqlParser.AddPartitionsContext;
 import dev.waybill.sql.frontend.parser.SqlParser.CreateFunctionContext;
 import dev.waybill.sql.frontend.parser.SqlParser.CreateSchemaContext;
 import dev.waybill.sql.frontend.parser.SqlParser.DescribeContext;
@@ -29,9 +29,9 @@ import dev.waybill.sql.frontend.parser.SqlParser.ParameterContext;
 import dev.waybill.sql.frontend.parser.SqlParser.PropertiesOptionContext;
 import dev.waybill.sql.frontend.parser.SqlParser.QueryStatementContext;
 import dev.waybill.sql.frontend.parser.SqlParser.RenameObjectContext;
+import dev.waybill.sql.frontend.parser.SqlParser.ShowCurrentSchemaContext;
 import dev.waybill.sql.frontend.parser.SqlParser.ShowSchemasContext;
 import dev.waybill.sql.frontend.parser.SqlParser.ShowTableContext;
-import dev.waybill.sql.frontend.parser.SqlParser.ShowCurrentSchemaContext;
 import dev.waybill.sql.frontend.parser.SqlParser.ShowTablesContext;
 import dev.waybill.sql.frontend.parser.SqlParser.StatementContext;
 import dev.waybill.sql.frontend.parser.Syntax;
@@ -98,8 +98,10 @@ final class StatementBinder {
       case ShowSchemasContext show ->
           new AnalyzedStatement.ShowTables(createQuery(new ShowBinder(queries).bindSchemas(show)));
       case ShowCurrentSchemaContext _ -> createQuery(new ShowBinder(queries).bindCurrentSchema());
-case AddPartitionsContext addition -> new AnalyzedStatement.Describe(createQuery(new ShowBinder(queries).bindAddedPartitions(addition)));
-case ShowTableContext show ->
+      case AddPartitionsContext addition ->
+          new AnalyzedStatement.Describe(
+              createQuery(new ShowBinder(queries).bindAddedPartitions(addition)));
+      case ShowTableContext show ->
           new AnalyzedStatement.Describe(createQuery(new ShowBinder(queries).bindTable(show)));
       case DescribeContext describe ->
           new AnalyzedStatement.Describe(

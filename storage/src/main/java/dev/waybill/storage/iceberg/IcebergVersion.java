@@ -1,11 +1,10 @@
 package dev.waybill.storage.iceberg;
 
-import dev.waybill.storage.table.FileListing;
-
 import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.error.WaybillException;
 import dev.waybill.common.type.PaddedColumn;
 import dev.waybill.storage.table.FileIndex;
+import dev.waybill.storage.table.FileListing;
 import dev.waybill.storage.table.TableHistory;
 import dev.waybill.storage.table.TableSnapshot;
 import dev.waybill.storage.table.TableVersion;
@@ -78,7 +77,8 @@ record IcebergVersion(
   @Override
   public Optional<FileListing> openFileListing() {
     return Optional.ofNullable(state.metadataLocation())
-        .map(location -> new ManifestListing(state, IcebergSnapshots.readMetadata(location), snapshotId));
+        .map(location ->
+            new ManifestListing(state, IcebergSnapshots.readMetadata(location), snapshotId));
   }
 
   private long findSnapshotId(TableMetadata metadata, TimeTravel target) {

@@ -1,30 +1,29 @@
 package dev.waybill.storage.iceberg;
 
+import dev.waybill.common.error.WaybillException;
+import dev.waybill.common.type.Field;
+import dev.waybill.storage.table.DataFile;
+import dev.waybill.storage.table.FileListing;
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.apache.iceberg.ContentFile;
-import dev.waybill.storage.table.FileListing;
-import java.util.HashMap;
-import java.io.IOException;
-import java.util.List;
 import org.apache.iceberg.ManifestContent;
 import org.apache.iceberg.ManifestFile;
 import org.apache.iceberg.ManifestFiles;
-import java.util.Map;
+import org.apache.iceberg.ManifestReader;
+import org.apache.iceberg.PartitionField;
+import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.TableMetadata;
-import java.util.TreeMap;
 import org.apache.iceberg.types.Types;
-import dev.waybill.common.error.WaybillException;
-
-import org.apache.iceberg.PartitionField;
-import dev.waybill.storage.table.DataFile;
-import org.apache.iceberg.PartitionSpec;
-import org.apache.iceberg.ManifestReader;
-import dev.waybill.common.type.Type;
-import dev.waybill.common.type.Field;
 
 /** The files of one snapshot, as its manifests describe them. */
-record ManifestListing(IcebergState state, TableMetadata metadata, long snapshotId) implements FileListing {
+record ManifestListing(IcebergState state, TableMetadata metadata, long snapshotId)
+    implements FileListing {
   @Override
   public List<Field> listPartitionFields() {
     return List.copyOf(getFieldsById().values());
@@ -36,7 +35,8 @@ record ManifestListing(IcebergState state, TableMetadata metadata, long snapshot
     ObjectStoreFileIo io = state.createFileIo();
     Map<Integer, Field> fields = getFieldsById();
     // Resolving the table has verified the path of the manifest list.
-    for (ManifestFile manifest : snapshot == null ? List.<ManifestFile>of() : snapshot.allManifests(io)) {
+    for (ManifestFile manifest :
+        snapshot == null ? List.<ManifestFile>of() : snapshot.allManifests(io)) {
       state.verifyPath(manifest.path());
       try (ManifestReader<? extends ContentFile<?>> files =
           manifest.content() == ManifestContent.DATA
@@ -50,7 +50,8 @@ record ManifestListing(IcebergState state, TableMetadata metadata, long snapshot
     }
   }
 
-  private FileListing.Entry describeFile(ContentFile<?> file, List<PartitionField> spec, Map<Integer, Field> fields) {
+  private FileListing.Entry describeFile(
+      ContentFile<?> file, List<PartitionField> spec, Map<Integer, Field> fields) {
     Map<Integer, Object> values = new HashMap<>();
     for (int index = 0; index < spec.size(); index++) {
       Object value = file.partition().get(index, Object.class);
@@ -74,10 +75,11 @@ record ManifestListing(IcebergState state, TableMetadata metadata, long snapshot
     Map<Integer, Field> fields = new TreeMap<>();
     for (PartitionSpec spec : metadata.specs()) {
       for (Types.NestedField field : spec.partitionType().fields()) {
-        IcebergTypes.toSqlType(field.type()).ifPresent(type -> {
-          fields.values().removeIf(other -> other.name().equalsIgnoreCase(field.name()));
-          fields.put(field.fieldId(), new Field(field.name(), type));
-        });
+        IcebergTypes.toSqlType(field.type())
+            .ifPresent(type -> {
+              fields.values().removeIf(other -> other.name().equalsIgnoreCase(field.name()));
+              fields.put(field.fieldId(), new Field(field.name(), type));
+            });
       }
     }
     return fields;

@@ -1,12 +1,10 @@
 package dev.waybill.storage.table;
 
-import dev.waybill.common.type.Field;
-import java.util.Locale;
 import com.google.common.base.Splitter;
-import dev.waybill.common.type.Type;
-
 import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.error.WaybillException;
+import dev.waybill.common.type.Field;
+import dev.waybill.common.type.Type;
 import dev.waybill.storage.listing.LogBasedFormats;
 import dev.waybill.storage.listing.PublicationMarkers;
 import dev.waybill.storage.listing.TableFiles;
@@ -20,6 +18,7 @@ import dev.waybill.storage.store.RewriteDetector;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -123,13 +122,14 @@ public final class FileCatalog {
                         ? TableFormats.findSnapshot(name, location, tables)
                         : TableFormats.getFormat(formatName)
                             .resolvePath(
-                                path,
-                                path.createFileFilter().and(filter), name, location, tables)))
+                                path, path.createFileFilter().and(filter), name, location, tables)))
         .map(snapshot -> applyStringKeys(snapshot, path, tables));
   }
 
-  private static TableSnapshot applyStringKeys(TableSnapshot snapshot, PathTable path, FileIndex tables) {
-    List<String> keys = Splitter.on('/').splitToList(path.options().getOrDefault(PathTable.STRING_KEYS, ""));
+  private static TableSnapshot applyStringKeys(
+      TableSnapshot snapshot, PathTable path, FileIndex tables) {
+    List<String> keys =
+        Splitter.on('/').splitToList(path.options().getOrDefault(PathTable.STRING_KEYS, ""));
     TableSchema schema = snapshot.schema();
     List<Field> fields = new ArrayList<>(schema.fields());
     for (int index : schema.partitionFieldIndexes()) {
@@ -142,7 +142,12 @@ public final class FileCatalog {
         : tables.addSnapshot(
             snapshot.name(),
             snapshot.handle(),
-            new TableSchema(fields, schema.partitionFieldIndexes(), schema.unsupportedColumns(), schema.comparisonTypes(), schema.charLengths()),
+            new TableSchema(
+                fields,
+                schema.partitionFieldIndexes(),
+                schema.unsupportedColumns(),
+                schema.comparisonTypes(),
+                schema.charLengths()),
             snapshot.files(),
             null);
   }

@@ -1,8 +1,8 @@
 package dev.waybill.storage.table;
 
-import java.util.function.Consumer;
 import dev.waybill.common.type.Field;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The data and delete files of one snapshot of an Iceberg table. */
@@ -12,7 +12,13 @@ public interface FileListing {
 
   /** {@code partition} has a boxed value for each of {@link #listPartitionFields}. */
   record Entry(
-      int content, String uri, String format, int specId, List<@Nullable Object> partition, long rowCount, long sizeBytes) {}
+      int content,
+      String uri,
+      String format,
+      int specId,
+      List<@Nullable Object> partition,
+      long rowCount,
+      long sizeBytes) {}
 
   List<Field> listPartitionFields();
 

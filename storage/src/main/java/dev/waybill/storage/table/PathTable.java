@@ -43,7 +43,9 @@ public record PathTable(String uri, Map<String, String> options) {
   /** The name of a {@link HiveTable}, outside whose conventional partitions files are skipped. */
   public static final String METASTORE_TABLE = "metastore_table";
 
-  /** The lower-case partition keys, separated by slashes, that are strings whatever their values. */
+  /**
+   * The lower-case partition keys, separated by slashes, that are strings whatever their values.
+   */
   public static final String STRING_KEYS = "string_keys";
 
   private static final String PREFIX = "path:";

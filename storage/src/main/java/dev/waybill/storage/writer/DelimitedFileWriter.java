@@ -1,7 +1,5 @@
 package dev.waybill.storage.writer;
 
-import dev.waybill.common.io.LittleEndian;
-
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.io.JsonStringEncoder;
@@ -9,6 +7,7 @@ import com.google.common.io.CountingOutputStream;
 import dev.waybill.common.error.WaybillException;
 import dev.waybill.common.io.ByteOutput;
 import dev.waybill.common.io.DelimitedFormat;
+import dev.waybill.common.io.LittleEndian;
 import dev.waybill.common.type.Field;
 import dev.waybill.common.type.Type;
 import dev.waybill.common.vector.Batch;
@@ -57,7 +56,11 @@ final class DelimitedFileWriter implements DataFileWriter {
     columnCount = fields.size();
     memberPrefixes =
         fields.stream()
-            .map(field -> ",\"%s\":".formatted(new String(JsonStringEncoder.getInstance().quoteAsString(field.name()))).getBytes(UTF_8))
+            .map(field ->
+                ",\"%s\":"
+                    .formatted(
+                        new String(JsonStringEncoder.getInstance().quoteAsString(field.name())))
+                    .getBytes(UTF_8))
             .toArray(byte[][]::new);
     delimiter = format.delimiter().getBytes(UTF_8);
     lineSeparator = format.lineSeparator().getBytes(UTF_8);
@@ -178,7 +181,8 @@ final class DelimitedFileWriter implements DataFileWriter {
       byte[] target = buffer.reserveBytes(end - start);
       int offset = buffer.getSize();
       LittleEndian.putLong(target, offset, LittleEndian.getLong(bytes, start));
-      LittleEndian.putLong(target, offset + Long.BYTES, LittleEndian.getLong(bytes, start + Long.BYTES));
+      LittleEndian.putLong(
+          target, offset + Long.BYTES, LittleEndian.getLong(bytes, start + Long.BYTES));
       buffer.setSize(offset + end - start);
     } else {
       buffer.writeBytes(bytes, start, end - start);
@@ -204,7 +208,7 @@ final class DelimitedFileWriter implements DataFileWriter {
   private void appendValue(byte[] bytes, int start, int end, int columnIndex) {
     if (format.quote().isEmpty() || !isQuoted(bytes, start, end, columnIndex)) {
       appendBytes(bytes, start, end);
- return;
+      return;
     }
     char quote = format.quote().charAt(0);
     char escape = format.escape().charAt(0);

@@ -1,18 +1,22 @@
 package dev.waybill.testing.spark;
 
-import java.util.ArrayList;
-import java.util.stream.Collectors;
-import org.junit.jupiter.params.provider.CsvSource;
-import dev.waybill.common.error.ErrorCode;
-import java.util.stream.IntStream;
-import java.util.List;
-import java.time.LocalDate;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.Random;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
-/** The less common forms of Spark's statements. The expected rows are those of Spark 4.1.2 with Iceberg 1.12. */
+import dev.waybill.common.error.ErrorCode;
+import java.time.LocalDate;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/**
+ * The less common forms of Spark's statements. The expected rows are those of Spark 4.1.2 with
+ * Iceberg 1.12.
+ */
 class StatementFormsTest extends SparkScriptFixture {
   private static final String TABLE =
       """
@@ -99,8 +103,11 @@ class StatementFormsTest extends SparkScriptFixture {
         """;
 
     assertThat(runScripts(table + "SELECT string(struct(*)) FROM t"))
-        .isEqualTo("[[{[1, null, 3], {a -> 1, b -> null, c -> 3:4}, {7, null}}], [{[], {}, {null, null}}], [{null, null, null}]]");
-    assertThat(runScripts("INSERT OVERWRITE t SELECT * FROM t; SELECT * FROM text.`${root}/t`").replace("\\N", "N"))
+        .isEqualTo(
+            "[[{[1, null, 3], {a -> 1, b -> null, c -> 3:4}, {7, null}}], [{[], {}, {null, null}}], [{null, null, null}]]");
+    assertThat(
+            runScripts("INSERT OVERWRITE t SELECT * FROM t; SELECT * FROM text.`${root}/t`")
+                .replace("\\N", "N"))
         .isEqualTo("[[1,N,3|a:1,b:N,c:3:4|7,N], [N|N|N], [||N,N]]");
   }
 
@@ -119,15 +126,24 @@ class StatementFormsTest extends SparkScriptFixture {
   @Test
   void formatsNumbersAndDatesAsJavaDoes() {
     var random = new Random(42);
-    List<Double> doubles = new ArrayList<>(List.of(0.0, -0.0, 1e-3, 9.99e-4, 1e7, 9999999.999999, 0.1 + 0.2, -100.0));
-    List<Long> longs = new ArrayList<>(List.of(0L, -1L, 99L, 100L, -100L, 101L, Long.MIN_VALUE, Long.MAX_VALUE));
+    List<Double> doubles =
+        new ArrayList<>(List.of(0.0, -0.0, 1e-3, 9.99e-4, 1e7, 9999999.999999, 0.1 + 0.2, -100.0));
+    List<Long> longs =
+        new ArrayList<>(List.of(0L, -1L, 99L, 100L, -100L, 101L, Long.MIN_VALUE, Long.MAX_VALUE));
     while (doubles.size() < 3000) {
       longs.add(random.nextLong() >> random.nextInt(Long.SIZE));
       doubles.add(longs.getLast() % 10_000_000_000_000L / Math.pow(10, random.nextInt(9)));
     }
-    writeFile("in/0.csv", IntStream.range(0, longs.size())
-        .mapToObj(index -> "%s,%s,%s\n".formatted(longs.get(index), doubles.get(index), LocalDate.ofEpochDay(longs.get(index) % 700_000)))
-        .collect(Collectors.joining()));
+    writeFile(
+        "in/0.csv",
+        IntStream.range(0, longs.size())
+            .mapToObj(index ->
+                "%s,%s,%s\n"
+                    .formatted(
+                        longs.get(index),
+                        doubles.get(index),
+                        LocalDate.ofEpochDay(longs.get(index) % 700_000)))
+            .collect(Collectors.joining()));
 
     assertThat(
             runScripts(

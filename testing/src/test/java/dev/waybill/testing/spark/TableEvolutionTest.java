@@ -209,8 +209,9 @@ class TableEvolutionTest extends SparkScriptFixture {
         .doesNotContain("'c'");
     assertThat(runScripts("SHOW TBLPROPERTIES t ('a.b')")).isEqualTo("[[a.b, 1]]");
     assertThat(runScripts("SHOW COLUMNS IN t")).isEqualTo("[[a day], [v]]");
-    assertThat(runScripts("SHOW TABLES LIKE 'x|T*'")).matches("\\[\\[s\\d+, t, false], \\[s\\d+, tv, false]]");
-    assertThat(runScripts("SHOW VIEWS IN ${schema}")).matches("\\[\\[s\\d+, tv]]");
+    assertThat(runScripts("SHOW TABLES LIKE 'x|T*'"))
+        .matches("\\[\\[s\\d+, t, false], \\[s\\d+, tv, false]]");
+    assertThat(runScripts("SHOW VIEWS IN ${schema}")).matches("\\[\\[s\\d+, tv, false]]");
     assertThat(runScripts("SHOW DATABASES 'ma*'")).isEqualTo("[[main]]");
   }
 }

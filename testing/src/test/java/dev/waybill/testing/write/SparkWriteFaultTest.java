@@ -1,63 +1,69 @@
 package dev.waybill.testing.write;
 
-import org.junit.jupiter.api.AfterAll;
-import java.util.ArrayList;
-import java.nio.file.attribute.BasicFileAttributes;
-import org.junit.jupiter.api.BeforeAll;
-import java.util.Collections;
-import java.util.stream.Collectors;
-import dev.waybill.testing.CommandProcess;
-import java.util.concurrent.CompletableFuture;
-import dev.waybill.benchmark.reference.DuckDb;
-import java.time.Duration;
-import dev.waybill.testing.EmbeddedCluster;
-import java.nio.file.Files;
-import java.util.HashMap;
-import java.util.HashSet;
-import java.io.IOException;
-import java.util.List;
-import dev.waybill.cli.cluster.LocalClusterStatus;
-import java.util.Map;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.nio.file.Path;
-import dev.waybill.testing.ProcessCluster;
-import java.util.Properties;
-import dev.waybill.common.id.QueryId;
-import dev.waybill.common.setting.QuerySettings;
-import java.util.Random;
-import dev.waybill.testing.ResultFiles;
-import dev.waybill.common.id.RunId;
-import dev.waybill.coordinator.query.RunInfo;
-import dev.waybill.coordinator.query.RunRequest;
-import java.util.Set;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.TestInstance;
-import dev.waybill.testing.TestRuns;
-import org.junit.jupiter.api.Timeout;
-import java.util.UUID;
-import dev.waybill.cli.client.WaybillClient;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.apache.iceberg.PartitionSpec;
-import org.apache.iceberg.TableMetadataParser;
+import dev.waybill.benchmark.reference.DuckDb;
+import dev.waybill.cli.client.WaybillClient;
+import dev.waybill.cli.cluster.LocalClusterStatus;
+import dev.waybill.common.id.QueryId;
+import dev.waybill.common.id.RunId;
+import dev.waybill.common.setting.QuerySettings;
+import dev.waybill.coordinator.query.RunInfo;
+import dev.waybill.coordinator.query.RunRequest;
+import dev.waybill.testing.CommandProcess;
+import dev.waybill.testing.EmbeddedCluster;
+import dev.waybill.testing.ProcessCluster;
+import dev.waybill.testing.ResultFiles;
+import dev.waybill.testing.TestRuns;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Properties;
+import java.util.Random;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
- * Kills a worker and then the leader during each kind of write, and compares the outcome with that of
- * the same run on a cluster without faults. Each failover takes seconds, so by default the last two
- * kinds run. {@code -Dwaybill.faults.rounds=N} runs all kinds N times.
+ * Kills a worker and then the leader during each kind of write, and compares the outcome with that
+ * of the same run on a cluster without faults. Each failover takes seconds, so by default the last
+ * two kinds run. {@code -Dwaybill.faults.rounds=N} runs all kinds N times.
  */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 class SparkWriteFaultTest {
-  private static final Map<String, String> SETTINGS = Map.of("sql.dialect", "spark", "reuse.enabled", "false");
-  private static final Map<String, String> ENVIRONMENT = Map.of("WAYBILL_CATALOG_GLUE_CREDENTIAL", SignatureFilter.ACCESS_KEY + ":" + SignatureFilter.SECRET_KEY);
-private static final int ROW_COUNT = 400_000;
-  private static final String ROWS = "SELECT id, 'l' || id AS label, int(id % 40) AS p FROM main.source";
-  private static final String READ_DIRECTORY = "SELECT * FROM read_files('${root}/out', format => '%s', schema => '%s')";
+  private static final Map<String, String> SETTINGS =
+      Map.of("sql.dialect", "spark", "reuse.enabled", "false");
+  private static final Map<String, String> ENVIRONMENT =
+      Map.of(
+          "WAYBILL_CATALOG_GLUE_CREDENTIAL",
+          SignatureFilter.ACCESS_KEY + ":" + SignatureFilter.SECRET_KEY);
+  private static final int ROW_COUNT = 400_000;
+  private static final String ROWS =
+      "SELECT id, 'l' || id AS label, int(id % 40) AS p FROM main.source";
+  private static final String READ_DIRECTORY =
+      "SELECT * FROM read_files('${root}/out', format => '%s', schema => '%s')";
   private static final String COLUMNS = "id BIGINT, label STRING, p INT";
 
-  /** {@code setup} runs without faults. The rows of {@code check} must equal those of the reference. */
+  /**
+   * {@code setup} runs without faults. The rows of {@code check} must equal those of the reference.
+   */
   private record Scenario(String name, String setup, String write, String check) {
     @Override
     public String toString() {
@@ -77,7 +83,9 @@ private static final int ROW_COUNT = 400_000;
           new Scenario(
               "external table",
               "CREATE EXTERNAL TABLE t (id BIGINT, label STRING) PARTITIONED BY (p INT) LOCATION '${root}/t'; INSERT INTO t VALUES (-1, 'a', 1), (-2, 'b', 99)",
-              "INSERT INTO t " + ROWS + "; INSERT OVERWRITE t PARTITION (p = 3) SELECT id, 'x' FROM main.source WHERE id < 9",
+              "INSERT INTO t "
+                  + ROWS
+                  + "; INSERT OVERWRITE t PARTITION (p = 3) SELECT id, 'x' FROM main.source WHERE id < 9",
               "SELECT * FROM t"),
           new Scenario(
               "alterations",
@@ -113,9 +121,13 @@ private static final int ROW_COUNT = 400_000;
   private int runCount;
 
   private static Scenario overwriteDirectory(String format) {
-    String write = "INSERT OVERWRITE DIRECTORY '${root}/out' USING %s PARTITIONED BY (p) ".formatted(format);
+    String write =
+        "INSERT OVERWRITE DIRECTORY '${root}/out' USING %s PARTITIONED BY (p) ".formatted(format);
     return new Scenario(
-        format, write + "SELECT -id AS id, 'old' AS label, int(id) AS p FROM range(60)", write + ROWS, READ_DIRECTORY.formatted(format, COLUMNS));
+        format,
+        write + "SELECT -id AS id, 'old' AS label, int(id) AS p FROM range(60)",
+        write + ROWS,
+        READ_DIRECTORY.formatted(format, COLUMNS));
   }
 
   static Stream<Scenario> listScenarios() {
@@ -132,7 +144,8 @@ private static final int ROW_COUNT = 400_000;
     try (var database = new DuckDb(1)) {
       for (int part = 0; part < 8; part++) {
         database.writeParquet(
-            "SELECT range AS id FROM range(%d, %d, 8)".formatted(part, ROW_COUNT), data.resolve("source/" + part + ".parquet"));
+            "SELECT range AS id FROM range(%d, %d, 8)".formatted(part, ROW_COUNT),
+            data.resolve("source/" + part + ".parquet"));
       }
     }
     originalProperties = (Properties) System.getProperties().clone();
@@ -141,9 +154,15 @@ private static final int ROW_COUNT = 400_000;
     cluster =
         new ProcessCluster(
             ENVIRONMENT,
-            directory.resolve("cluster"), data, 2, "--coordinators=2", "--catalog=glue=" + startCatalog());
+            directory.resolve("cluster"),
+            data,
+            2,
+            "--coordinators=2",
+            "--catalog=glue=" + startCatalog());
     client = cluster.createClient();
-    reference = new EmbeddedCluster(directory.resolve("reference"), data, Map.of("glue", startCatalog()), 1, 1, 512L << 20);
+    reference =
+        new EmbeddedCluster(
+            directory.resolve("reference"), data, Map.of("glue", startCatalog()), 1, 1, 512L << 20);
   }
 
   @AfterAll
@@ -160,9 +179,11 @@ private static final int ROW_COUNT = 400_000;
   void appliesTheWriteOnce(Scenario scenario) throws Exception {
     var random = new Random(++runCount);
     if (runCount > 1) {
-      try (var command = CommandProcess.startWithEnvironment(ENVIRONMENT, "cluster", "start", cluster.getDirectory())) {
- command.waitForExit().assertSuccess();
- }
+      try (var command =
+          CommandProcess.startWithEnvironment(
+              ENVIRONMENT, "cluster", "start", cluster.getDirectory())) {
+        command.waitForExit().assertSuccess();
+      }
     }
     Path root = directory.resolve("faulty" + runCount);
     Path referenceRoot = directory.resolve("expected" + runCount);
@@ -183,14 +204,17 @@ private static final int ROW_COUNT = 400_000;
     if (!oldFiles.isEmpty() && random.nextBoolean()) {
       // The leader deletes this marker before it changes any file.
       Object marker = identifyMarker(output);
-      while (marker != null && marker.equals(identifyMarker(output)) && listDataFiles(output).equals(oldFiles)) {
+      while (marker != null
+          && marker.equals(identifyMarker(output))
+          && listDataFiles(output).equals(oldFiles)) {
         Thread.sleep(1);
       }
     }
     status.coordinators().stream()
         .filter(LocalClusterStatus.Coordinator::isLeader)
         .forEach(leader -> ProcessCluster.killProcess(leader.pid()));
-    CompletableFuture<RunInfo> outcome = CompletableFuture.supplyAsync(() -> awaitRun(run), Thread::startVirtualThread);
+    CompletableFuture<RunInfo> outcome =
+        CompletableFuture.supplyAsync(() -> awaitRun(run), Thread::startVirtualThread);
     while (!outcome.isDone()) {
       Object marker = identifyMarker(output);
       Set<Path> files = listDataFiles(output);
@@ -203,10 +227,18 @@ private static final int ROW_COUNT = 400_000;
 
     assertThat(completeListings).isSubsetOf(List.of(oldFiles, listDataFiles(output)));
     Path result = directory.resolve("result" + runCount);
-    client.downloadResult(awaitRun(client.submitRun(createRequest("check", check, root))).statements().getLast().queryId(), result);
-    QueryId expected = runOnReference("check", check, referenceRoot).statements().getLast().queryId();
+    client.downloadResult(
+        awaitRun(client.submitRun(createRequest("check", check, root)))
+            .statements()
+            .getLast()
+            .queryId(),
+        result);
+    QueryId expected =
+        runOnReference("check", check, referenceRoot).statements().getLast().queryId();
     assertThat(ResultFiles.readRows(List.of(result)))
-        .isEqualTo(ResultFiles.readRows(reference.getResultFiles(reference.getService().getQuery(expected))));
+        .isEqualTo(
+            ResultFiles.readRows(
+                reference.getResultFiles(reference.getService().getQuery(expected))));
   }
 
   private String startCatalog() throws IOException {
@@ -223,12 +255,17 @@ private static final int ROW_COUNT = 400_000;
         UUID.randomUUID().toString(),
         new RunId(step + runCount),
         List.of(new RunRequest.Statement(step, sql, null)),
-        1, Map.of(), new QuerySettings(settings), Map.of(), RunRequest.Repetition.DEFAULT,
+        1,
+        Map.of(),
+        new QuerySettings(settings),
+        Map.of(),
+        RunRequest.Repetition.DEFAULT,
         Map.of("root", root.toString(), "schema", "s" + runCount));
   }
 
   private RunInfo runOnReference(String step, String sql, Path root) {
-    return assertSuccess(TestRuns.executeRun(reference.getService(), createRequest(step, sql, root)));
+    return assertSuccess(
+        TestRuns.executeRun(reference.getService(), createRequest(step, sql, root)));
   }
 
   private RunInfo awaitRun(RunInfo submitted) {
@@ -247,7 +284,8 @@ private static final int ROW_COUNT = 400_000;
   /** Returns null if {@code output} has no {@code _SUCCESS}. */
   private static Object identifyMarker(Path output) {
     try {
-      BasicFileAttributes marker = Files.readAttributes(output.resolve("_SUCCESS"), BasicFileAttributes.class);
+      BasicFileAttributes marker =
+          Files.readAttributes(output.resolve("_SUCCESS"), BasicFileAttributes.class);
       return List.of(marker.fileKey(), marker.lastModifiedTime());
     } catch (IOException _) {
       return null;
@@ -259,7 +297,10 @@ private static final int ROW_COUNT = 400_000;
     return Stream.ofNullable(parent.toFile().list())
         .flatMap(Stream::of)
         .filter(name -> !name.matches("[_.].*"))
-        .flatMap(name -> name.contains("=") ? listDataFiles(parent.resolve(name)).stream() : Stream.of(parent.resolve(name)))
+        .flatMap(name ->
+            name.contains("=")
+                ? listDataFiles(parent.resolve(name)).stream()
+                : Stream.of(parent.resolve(name)))
         .collect(Collectors.toSet());
   }
 }

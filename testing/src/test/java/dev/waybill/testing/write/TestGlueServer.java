@@ -1,21 +1,17 @@
 package dev.waybill.testing.write;
 
-import dev.waybill.storage.iceberg.ObjectStoreFileIo;
-import org.apache.iceberg.PartitionSpec;
-import java.nio.file.Path;
-import org.apache.iceberg.TableMetadata;
-import org.apache.iceberg.TableMetadataParser;
-
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.gson.Gson;
 import com.google.gson.JsonObject;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
+import dev.waybill.storage.iceberg.ObjectStoreFileIo;
 import dev.waybill.storage.metastore.MetastoreTable;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -23,6 +19,9 @@ import java.util.Queue;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.stream.Stream;
+import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.TableMetadataParser;
 
 /** The table operations of AWS Glue's JSON API, with verified signatures and pages of two items. */
 final class TestGlueServer implements AutoCloseable {
@@ -71,19 +70,28 @@ final class TestGlueServer implements AutoCloseable {
     partitions.put(table.name(), tablePartitions);
   }
 
-  /** Adds an empty table with the column v, which has the name of its directory {@code location}. */
+  /**
+   * Adds an empty table with the column v, which has the name of its directory {@code location}.
+   */
   void addIcebergTable(Path location) {
     String metadataLocation = location + "/metadata/00000-a.metadata.json";
     TableMetadataParser.write(
-        TableMetadata.newTableMetadata(CommitFixture.SCHEMA, PartitionSpec.unpartitioned(), location.toString(), Map.of()),
+        TableMetadata.newTableMetadata(
+            CommitFixture.SCHEMA, PartitionSpec.unpartitioned(), location.toString(), Map.of()),
         new ObjectStoreFileIo().newOutputFile(metadataLocation));
     addTable(describeIcebergTable(location.getFileName().toString(), metadataLocation), List.of());
   }
 
   static MetastoreTable describeIcebergTable(String name, String metadataLocation) {
     return new MetastoreTable(
-        "db", name, "EXTERNAL_TABLE", Map.of("table_type", "ICEBERG", "metadata_location", metadataLocation),
-        List.of(), List.of(), new MetastoreTable.Storage("", "", "", Map.of()), "");
+        "db",
+        name,
+        "EXTERNAL_TABLE",
+        Map.of("table_type", "ICEBERG", "metadata_location", metadataLocation),
+        List.of(),
+        List.of(),
+        new MetastoreTable.Storage("", "", "", Map.of()),
+        "");
   }
 
   synchronized JsonObject getTable(String name) {

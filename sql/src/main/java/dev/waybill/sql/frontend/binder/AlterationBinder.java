@@ -1,8 +1,5 @@
 package dev.waybill.sql.frontend.binder;
 
-import dev.waybill.sql.frontend.parser.SqlParser.IdentifierContext;
-import org.jspecify.annotations.Nullable;
-
 import static dev.waybill.sql.frontend.parser.SqlException.createInvalid;
 import static dev.waybill.sql.frontend.parser.SqlException.createUnsupported;
 
@@ -17,8 +14,6 @@ import dev.waybill.plan.stage.Alteration;
 import dev.waybill.sql.frontend.parser.FileClauses;
 import dev.waybill.sql.frontend.parser.SqlException;
 import dev.waybill.sql.frontend.parser.SqlParser.AddColumnsContext;
-import dev.waybill.sql.frontend.parser.SqlParser.WriteDistributionContext;
-import dev.waybill.sql.frontend.parser.SqlParser.RedefineColumnContext;
 import dev.waybill.sql.frontend.parser.SqlParser.AddPartitionFieldContext;
 import dev.waybill.sql.frontend.parser.SqlParser.AddedColumnContext;
 import dev.waybill.sql.frontend.parser.SqlParser.AlterColumnsContext;
@@ -31,13 +26,16 @@ import dev.waybill.sql.frontend.parser.SqlParser.DataTypeContext;
 import dev.waybill.sql.frontend.parser.SqlParser.DropColumnsContext;
 import dev.waybill.sql.frontend.parser.SqlParser.DropPartitionFieldContext;
 import dev.waybill.sql.frontend.parser.SqlParser.DropTagContext;
+import dev.waybill.sql.frontend.parser.SqlParser.IdentifierContext;
 import dev.waybill.sql.frontend.parser.SqlParser.PartitionFieldContext;
+import dev.waybill.sql.frontend.parser.SqlParser.RedefineColumnContext;
 import dev.waybill.sql.frontend.parser.SqlParser.RenameColumnContext;
 import dev.waybill.sql.frontend.parser.SqlParser.ReplacePartitionFieldContext;
 import dev.waybill.sql.frontend.parser.SqlParser.RestoreContext;
 import dev.waybill.sql.frontend.parser.SqlParser.SetPropertiesContext;
 import dev.waybill.sql.frontend.parser.SqlParser.SortItemContext;
 import dev.waybill.sql.frontend.parser.SqlParser.UnsetPropertiesContext;
+import dev.waybill.sql.frontend.parser.SqlParser.WriteDistributionContext;
 import dev.waybill.sql.frontend.parser.SqlParser.WriteOrderContext;
 import dev.waybill.sql.frontend.parser.Syntax;
 import dev.waybill.sql.rewrite.Lists;
@@ -50,6 +48,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Translates {@code ALTER TABLE}. The steps are validated against the table's Iceberg metadata
@@ -102,7 +101,8 @@ final class AlterationBinder {
           List.of(
               new Alteration.SetSortOrder(
                   order.sortItem().stream().flatMap(this::bindSortItem).toList()));
-      case WriteDistributionContext _ -> List.of(new Alteration.SetProperty("write.distribution-mode", "hash"));
+      case WriteDistributionContext _ ->
+          List.of(new Alteration.SetProperty("write.distribution-mode", "hash"));
       case RedefineColumnContext column -> bindRedefinition(column);
       case CreateTagContext tag -> List.of(bindTag(tag));
       case DropTagContext drop ->
@@ -172,22 +172,27 @@ final class AlterationBinder {
     String newName = Syntax.getIdentifier(syntax.identifier());
     Type type = resolveType(syntax.dataType());
     int index = path.size() == 1 ? table.findColumnIndex(path.getFirst()) : -1;
-    if (syntax.comment() != null && !(index >= 0 && table.fields().get(index).type().equals(type))) {
-      throw createUnsupported(syntax, "Changing the type and the comment of a column in one statement");
+    if (syntax.comment() != null
+        && !(index >= 0 && table.fields().get(index).type().equals(type))) {
+      throw createUnsupported(
+          syntax, "Changing the type and the comment of a column in one statement");
     }
     List<Alteration> steps = new ArrayList<>(List.of(new Alteration.WidenColumn(path, type)));
     if (syntax.comment() != null) {
       steps.add(new Alteration.SetComment(path, Syntax.getComment(syntax.comment())));
     }
-    Optional.ofNullable(syntax.columnPosition()).ifPresent(position -> steps.add(bindPosition(path, position)));
+    Optional.ofNullable(syntax.columnPosition())
+        .ifPresent(position -> steps.add(bindPosition(path, position)));
     if (!newName.equalsIgnoreCase(path.getLast())) {
-      steps.add(new Alteration.RenameColumn(path, TableDefinitionBinder.checkName(newName, syntax)));
+      steps.add(
+          new Alteration.RenameColumn(path, TableDefinitionBinder.checkName(newName, syntax)));
     }
     return steps;
   }
 
   private Alteration bindAddedField(PartitionFieldContext field, @Nullable IdentifierContext name) {
-    return new Alteration.AddPartitionField(bindField(field), name == null ? "" : Syntax.getIdentifier(name));
+    return new Alteration.AddPartitionField(
+        bindField(field), name == null ? "" : Syntax.getIdentifier(name));
   }
 
   private static Alteration bindPosition(List<String> path, ColumnPositionContext position) {

@@ -7,7 +7,6 @@ import dev.waybill.common.type.Field;
 import dev.waybill.common.type.FileSchema;
 import dev.waybill.common.type.PartitionField;
 import dev.waybill.common.type.PartitionField.Transform;
-import dev.waybill.common.type.StructType;
 import dev.waybill.common.type.TableDefinition;
 import dev.waybill.common.type.Type;
 import dev.waybill.common.type.TypeKind;
@@ -199,7 +198,8 @@ final class DirectoryWriteBinder {
       return columns;
     } else if (options.hasFormat("json")) {
       var json = new JsonLineBinder(spark, options);
-      return Lists.map(columns, column -> NamedColumn.of(column.name(), json.bindMember(column.getValue())));
+      return Lists.map(
+          columns, column -> NamedColumn.of(column.name(), json.bindMember(column.getValue())));
     } else if (options.hasFormat("text")
         && (columns.size() > 1
             || columns.getFirst().getValue().type().kind() != TypeKind.VARCHAR)) {

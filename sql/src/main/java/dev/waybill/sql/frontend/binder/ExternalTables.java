@@ -8,8 +8,8 @@ import dev.waybill.common.type.TableDefinition;
 import dev.waybill.plan.expression.Column;
 import dev.waybill.sql.frontend.parser.FileClauses;
 import dev.waybill.sql.frontend.parser.SqlException;
-import dev.waybill.sql.frontend.parser.SqlParser.CreateContext;
 import dev.waybill.sql.frontend.parser.SqlParser.BucketOptionContext;
+import dev.waybill.sql.frontend.parser.SqlParser.CreateContext;
 import dev.waybill.sql.frontend.parser.SqlParser.FunctionTableContext;
 import dev.waybill.sql.frontend.parser.StatementParser;
 import dev.waybill.sql.frontend.parser.Syntax;
@@ -40,7 +40,8 @@ final class ExternalTables {
       throw SqlException.createUnsupported(
           syntax, "CREATE TABLE AS with a location, instead of CREATE TABLE and INSERT,");
     } else if (syntax.tableOption().stream().anyMatch(BucketOptionContext.class::isInstance)) {
-      throw SqlException.createUnsupported(syntax, "CLUSTERED BY with a location, whose files Spark would expect in buckets,");
+      throw SqlException.createUnsupported(
+          syntax, "CLUSTERED BY with a location, whose files Spark would expect in buckets,");
     } else if (syntax.columnDefinitions() == null && syntax.likeClause() == null) {
       return createView(
           state,

@@ -50,7 +50,8 @@ final class FileOptions {
           Map.entry("orc", COMMON_NAMES + "mergeschema orc.compress"),
           Map.entry("avro", COMMON_NAMES + "ignoreextension"),
           Map.entry("json", COMMON_NAMES + TIME_NAMES + "ignorenullfields multiline samplingratio"),
-          Map.entry("hive", COMMON_NAMES + "sep itemsep keysep nullvalue linesep skip.header.line.count"),
+          Map.entry(
+              "hive", COMMON_NAMES + "sep itemsep keysep nullvalue linesep skip.header.line.count"),
           Map.entry(
               "csv",
               COMMON_NAMES
@@ -196,8 +197,11 @@ final class FileOptions {
     } else if (!Set.of("text", "json", "hive", "csv").contains(clauses.format())) {
       throw createRefusal("Writing a directory in the format " + getFormatName());
     }
-    Stream.of("compression", "codec").forEach(name ->
-        requireValue(name, "none|uncompressed|gzip|bzip2|org\\.apache\\.hadoop\\.io\\.compress\\.(gzip|bzip2)codec"));
+    Stream.of("compression", "codec")
+        .forEach(name ->
+            requireValue(
+                name,
+                "none|uncompressed|gzip|bzip2|org\\.apache\\.hadoop\\.io\\.compress\\.(gzip|bzip2)codec"));
     String codec = Syntax.foldCase(findValue("compression", "codec").orElse(""));
     String compression = codec.contains("gzip") ? ".gz" : codec.contains("bzip2") ? ".bz2" : "";
     String lineSeparator = findValue("linesep").orElse("\n");
@@ -278,7 +282,8 @@ final class FileOptions {
   }
 
   private String getDelimiter() {
-    return validateSeparator(findValue("sep", "delim", "delimiter").orElse(hasFormat("hive") ? "\u0001" : ","));
+    return validateSeparator(
+        findValue("sep", "delim", "delimiter").orElse(hasFormat("hive") ? "\u0001" : ","));
   }
 
   String getSeparator(String name, String defaultValue) {

@@ -1,17 +1,16 @@
 package dev.waybill.sql.frontend.binder;
 
-import java.util.stream.Collectors;
-import dev.waybill.plan.expression.Column;
-import dev.waybill.plan.expression.Expression;
-import java.util.function.Function;
-import java.util.stream.IntStream;
+import dev.waybill.common.type.Field;
 import dev.waybill.common.type.ListType;
-import java.util.Map;
 import dev.waybill.common.type.MapType;
 import dev.waybill.common.type.StructType;
 import dev.waybill.common.type.Type;
-
-import dev.waybill.common.type.Field;
+import dev.waybill.plan.expression.Column;
+import dev.waybill.plan.expression.Expression;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /**
  * Converts nested values to and from Hive's delimited text. Each level of nesting has its own
@@ -30,7 +29,8 @@ record HiveNestedText(QueryBinder queries, FileOptions options) {
   }
 
   private Expression bindTemplate(String template, Expression value) {
-    return InlinedCalls.bindTemplate(new ExpressionBinder(queries, Scope.createEmpty(null)), template, Map.of("v", value));
+    return InlinedCalls.bindTemplate(
+        new ExpressionBinder(queries, Scope.createEmpty(null)), template, Map.of("v", value));
   }
 
   /** Returns the SQL of the text of the expression {@code value}, which is NULL for NULL. */
@@ -40,24 +40,37 @@ record HiveNestedText(QueryBinder queries, FileOptions options) {
       case MapType map ->
           "array_join(transform(map_entries(%s), %s -> concat(%s, %s, %s)), %s)"
               .formatted(
-                  value, item,
+                  value,
+                  item,
                   formatChild(item + ".key", map.getChildTypes().getFirst(), level + 2),
                   quoteText(getSeparator(level + 1)),
                   formatChild(item + ".value", map.getChildTypes().getLast(), level + 2),
                   quoteText(getSeparator(level)));
       case ListType list ->
           "array_join(transform(%s, %s -> %s), %s)"
-              .formatted(value, item, formatChild(item, list.elementType(), level + 1), quoteText(getSeparator(level)));
+              .formatted(
+                  value,
+                  item,
+                  formatChild(item, list.elementType(), level + 1),
+                  quoteText(getSeparator(level)));
       case StructType struct ->
           struct.fields().stream()
-              .map(field -> formatChild("%s[%s]".formatted(value, quoteText(field.name())), field.type(), level + 1))
-              .collect(Collectors.joining(", ", "if(%s IS NULL, NULL, concat_ws(%s, ".formatted(value, quoteText(getSeparator(level))), "))"));
+              .map(field ->
+                  formatChild(
+                      "%s[%s]".formatted(value, quoteText(field.name())), field.type(), level + 1))
+              .collect(
+                  Collectors.joining(
+                      ", ",
+                      "if(%s IS NULL, NULL, concat_ws(%s, "
+                          .formatted(value, quoteText(getSeparator(level))),
+                      "))"));
       default -> "CAST(CAST(%s AS %s) AS STRING)".formatted(value, formatScalarType(type));
     };
   }
 
   private String formatChild(String value, Type type, int level) {
-    return "coalesce(%s, %s)".formatted(formatText(value, type, level), quoteText(options.getNullValue()));
+    return "coalesce(%s, %s)"
+        .formatted(formatText(value, type, level), quoteText(options.getNullValue()));
   }
 
   /** Of the entries with one key, Hive keeps the first. It skips one whose key is invalid. */
@@ -66,25 +79,42 @@ record HiveNestedText(QueryBinder queries, FileOptions options) {
     return switch (type) {
       case MapType map -> {
         Function<String, String> key =
-            entry -> parseChild(splitText(entry, level + 1, 2) + "[0]", map.getChildTypes().getFirst(), level + 2);
+            entry ->
+                parseChild(
+                    splitText(entry, level + 1, 2) + "[0]",
+                    map.getChildTypes().getFirst(),
+                    level + 2);
         String entries =
             "transform(%s, %s -> struct(%s AS k, %s AS v))"
                 .formatted(
-                    splitItems(text, level), item, key.apply(item),
-                    parseChild("get(%s, 1)".formatted(splitText(item, level + 1, 2)), map.getChildTypes().getLast(), level + 2));
+                    splitItems(text, level),
+                    item,
+                    key.apply(item),
+                    parseChild(
+                        "get(%s, 1)".formatted(splitText(item, level + 1, 2)),
+                        map.getChildTypes().getLast(),
+                        level + 2));
         yield "transform(array(%1$s), %2$ss -> map_from_entries(filter(%2$ss, (%2$s, %2$si) -> array_position(%2$ss.k, %2$s.k) = %2$si + 1)))[0]"
             .formatted(entries, item);
       }
       case ListType list ->
-          "transform(%s, %s -> %s)".formatted(splitItems(text, level), item, parseChild(item, list.elementType(), level + 1));
+          "transform(%s, %s -> %s)"
+              .formatted(
+                  splitItems(text, level), item, parseChild(item, list.elementType(), level + 1));
       case StructType struct ->
           IntStream.range(0, struct.fields().size())
               .mapToObj(index -> {
                 Field field = struct.fields().get(index);
-                return quoteText(field.name()) + ", "
-                    + parseChild("get(%s, %d)".formatted(splitText(text, level, -1), index), field.type(), level + 1);
+                return quoteText(field.name())
+                    + ", "
+                    + parseChild(
+                        "get(%s, %d)".formatted(splitText(text, level, -1), index),
+                        field.type(),
+                        level + 1);
               })
-              .collect(Collectors.joining(", ", "if(%s IS NULL, NULL, named_struct(".formatted(text), "))"));
+              .collect(
+                  Collectors.joining(
+                      ", ", "if(%s IS NULL, NULL, named_struct(".formatted(text), "))"));
       default ->
           type.equals(Type.BOOLEAN)
               ? "CASE lower(%s) WHEN 'true' THEN true WHEN 'false' THEN false END".formatted(text)
@@ -93,7 +123,8 @@ record HiveNestedText(QueryBinder queries, FileOptions options) {
   }
 
   private String parseChild(String text, Type type, int level) {
-    return parseText("nullif(%s, %s)".formatted(text, quoteText(options.getNullValue())), type, level);
+    return parseText(
+        "nullif(%s, %s)".formatted(text, quoteText(options.getNullValue())), type, level);
   }
 
   /** An empty text has no items, instead of one empty item. */
@@ -102,7 +133,8 @@ record HiveNestedText(QueryBinder queries, FileOptions options) {
   }
 
   private String splitText(String text, int level, int maxCount) {
-    return "split(%s, '\\\\x%02x', %d)".formatted(text, (int) getSeparator(level).charAt(0), maxCount);
+    return "split(%s, '\\\\x%02x', %d)"
+        .formatted(text, (int) getSeparator(level).charAt(0), maxCount);
   }
 
   private String formatScalarType(Type type) {
@@ -114,10 +146,13 @@ record HiveNestedText(QueryBinder queries, FileOptions options) {
 
   private String getSeparator(int level) {
     if (level > MAX_LEVEL) {
-      throw FileOptions.createRefusal("More than %d levels of separators in a delimited file".formatted(MAX_LEVEL));
+      throw FileOptions.createRefusal(
+          "More than %d levels of separators in a delimited file".formatted(MAX_LEVEL));
     }
     String defaultSeparator = Character.toString(level + 1);
-    return level > 2 ? defaultSeparator : options.getSeparator(level == 1 ? "itemsep" : "keysep", defaultSeparator);
+    return level > 2
+        ? defaultSeparator
+        : options.getSeparator(level == 1 ? "itemsep" : "keysep", defaultSeparator);
   }
 
   private String quoteText(String text) {

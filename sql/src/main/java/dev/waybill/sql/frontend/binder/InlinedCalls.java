@@ -134,7 +134,8 @@ final class InlinedCalls {
     } else if (isSpark && name.matches("reflect|java_method")) {
       return Optional.of(bindMethod(getArguments(4)));
     } else if (isSpark && name.equals("window_time") && call.arguments() != null) {
-      return Optional.of(TimeWindows.bindLastTime(binder, binder.bindExpression(getArguments(1).getFirst())));
+      return Optional.of(
+          TimeWindows.bindLastTime(binder, binder.bindExpression(getArguments(1).getFirst())));
     } else if (isSpark && TimeWindows.isWindowCall(call)) {
       return Optional.of(TimeWindows.findColumn(binder.getScope(), call));
     }
@@ -210,18 +211,22 @@ final class InlinedCalls {
   private static Column deferValue(
       ExpressionBinder binder, ParserRuleContext call, DeferredValue value) {
     boolean isUri = value instanceof DeferredValue.FileUri;
-for (ParserRuleContext node = call;
+    for (ParserRuleContext node = call;
         node != null && !(node instanceof QueryContext);
         node = node.getParent()) {
       if ((node instanceof ArgumentContext argument && argument.lambdaParameters() != null)
           || (node instanceof ExpressionContext && node.getParent() instanceof JoinClauseContext)) {
         throw SqlException.createUnsupported(
-            call, (isUri ? "input_file_name" : "A random value") + " in a lambda or a join condition");
+            call,
+            (isUri ? "input_file_name" : "A random value") + " in a lambda or a join condition");
       }
     }
     return binder
         .getScope()
         .deferValue(
-            value, value, binder.getState().getColumnFactory().createColumn(isUri ? Type.VARCHAR : Type.BIGINT), call);
+            value,
+            value,
+            binder.getState().getColumnFactory().createColumn(isUri ? Type.VARCHAR : Type.BIGINT),
+            call);
   }
 }

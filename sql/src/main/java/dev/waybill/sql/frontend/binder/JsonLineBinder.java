@@ -2,22 +2,18 @@ package dev.waybill.sql.frontend.binder;
 
 import static dev.waybill.function.FunctionRegistry.resolveCall;
 
-import dev.waybill.common.type.StructType;
 import dev.waybill.common.type.Type;
 import dev.waybill.function.SpecialForms;
 import dev.waybill.function.dialect.Dialect;
-import dev.waybill.plan.expression.Call;
-import dev.waybill.plan.expression.CoreFunction;
 import dev.waybill.plan.expression.Expression;
 import dev.waybill.plan.expression.Literal;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 
 /**
- * Formats the members of JSON lines as Spark's {@code to_json} does. That function boxes each value, so only
- * nested values and rare types use it.
+ * Formats the members of JSON lines as Spark's {@code to_json} does. That function boxes each
+ * value, so only nested values and rare types use it.
  */
 record JsonLineBinder(Dialect spark, FileOptions options) {
   /** A decimal with a larger scale can have an exponent in JSON. */
@@ -33,14 +29,20 @@ record JsonLineBinder(Dialect spark, FileOptions options) {
   /** Returns the JSON text of {@code value}, which is NULL if its member is omitted. */
   Expression bindMember(Expression value) {
     Expression text = formatValue(value).orElseGet(() -> formatAsElement(value));
-    return options.getFlag("ignorenullfields", true) ? text : SpecialForms.createCoalesce(List.of(text, createText("null")));
+    return options.getFlag("ignorenullfields", true)
+        ? text
+        : SpecialForms.createCoalesce(List.of(text, createText("null")));
   }
 
   /** {@code to_json} accepts only nested values. */
   private Expression formatAsElement(Expression value) {
     Expression list = formatNestedValue(spark.resolveCall("array", value));
-    Expression end = spark.resolveCall("-", spark.resolveCall("length", list), Literal.of(Type.INTEGER, 2L));
-    return spark.resolveCall("nullif", spark.resolveCall("substring", list, Literal.of(Type.INTEGER, 2L), end), createText("null"));
+    Expression end =
+        spark.resolveCall("-", spark.resolveCall("length", list), Literal.of(Type.INTEGER, 2L));
+    return spark.resolveCall(
+        "nullif",
+        spark.resolveCall("substring", list, Literal.of(Type.INTEGER, 2L), end),
+        createText("null"));
   }
 
   private Optional<Expression> formatValue(Expression value) {

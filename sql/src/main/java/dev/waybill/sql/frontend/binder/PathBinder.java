@@ -1,7 +1,5 @@
 package dev.waybill.sql.frontend.binder;
 
-import java.util.stream.Collectors;
-
 import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.error.WaybillException;
 import dev.waybill.common.setting.DialectOptions;
@@ -33,6 +31,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 
 /** Translates a reference to files to a scan, and converts its columns to the declared schema. */
 final class PathBinder {
@@ -98,7 +97,9 @@ final class PathBinder {
     List<Field> storedFields =
         fields.subList(
             0, Math.max(0, fields.size() - options.getCount(FileOptions.PARTITION_COUNT)));
-    if (clauses.format().matches("csv|json") && storedFields.stream().anyMatch(field -> field.name().equalsIgnoreCase("_corrupt_record"))) {
+    if (clauses.format().matches("csv|json")
+        && storedFields.stream()
+            .anyMatch(field -> field.name().equalsIgnoreCase("_corrupt_record"))) {
       throw FileOptions.createRefusal("The column _corrupt_record");
     }
     PathTable path =
@@ -106,10 +107,13 @@ final class PathBinder {
             fields.isEmpty() ? untypedNames : Lists.map(storedFields, Field::name),
             !fields.isEmpty());
     String stringKeys =
-        (options.findValue(FileOptions.PARTITION_COUNT).isPresent() ? fields.subList(storedFields.size(), fields.size()) : fields).stream()
-            .filter(field -> field.type().equals(Type.VARCHAR))
-            .map(field -> Syntax.foldCase(field.name()))
-            .collect(Collectors.joining("/"));
+        (options.findValue(FileOptions.PARTITION_COUNT).isPresent()
+                ? fields.subList(storedFields.size(), fields.size())
+                : fields)
+            .stream()
+                .filter(field -> field.type().equals(Type.VARCHAR))
+                .map(field -> Syntax.foldCase(field.name()))
+                .collect(Collectors.joining("/"));
     if (!stringKeys.isEmpty() && path.options().containsKey(PathTable.FORMAT)) {
       path = path.withOption(PathTable.STRING_KEYS, stringKeys);
     }
@@ -251,7 +255,8 @@ final class PathBinder {
 
   private NamedColumn convertPartitionColumn(Column stored, Field field) {
     return NamedColumn.of(
-        field.name(), stored.type().equals(field.type()) ? stored : spark.createCast(stored, field.type()));
+        field.name(),
+        stored.type().equals(field.type()) ? stored : spark.createCast(stored, field.type()));
   }
 
   private Expression convertValue(Expression value, Field field) {

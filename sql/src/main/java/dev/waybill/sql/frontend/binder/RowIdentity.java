@@ -1,20 +1,16 @@
 package dev.waybill.sql.frontend.binder;
-import com.google.common.net.UrlEscapers;
-
-import dev.waybill.plan.node.ConstantRows;
-import dev.waybill.storage.table.DataFile;
-import dev.waybill.plan.node.JoinType;
-import dev.waybill.sql.frontend.parser.SqlLimits;
-import dev.waybill.storage.table.TableSnapshot;
 
 import static dev.waybill.sql.frontend.algebra.LogicalPlans.concatenate;
 
+import com.google.common.net.UrlEscapers;
 import dev.waybill.common.type.Type;
 import dev.waybill.function.FunctionRegistry;
 import dev.waybill.plan.expression.Column;
 import dev.waybill.plan.expression.Expression;
 import dev.waybill.plan.expression.Literal;
+import dev.waybill.plan.node.ConstantRows;
 import dev.waybill.plan.node.Filter;
+import dev.waybill.plan.node.JoinType;
 import dev.waybill.plan.node.PlanNode;
 import dev.waybill.plan.node.Project;
 import dev.waybill.plan.node.Scan;
@@ -23,8 +19,11 @@ import dev.waybill.plan.node.Window;
 import dev.waybill.sql.frontend.algebra.Decorrelator;
 import dev.waybill.sql.frontend.algebra.LogicalPlans;
 import dev.waybill.sql.frontend.algebra.ProjectionBuilder;
+import dev.waybill.sql.frontend.parser.SqlLimits;
 import dev.waybill.sql.rewrite.Lists;
 import dev.waybill.sql.rewrite.PlanNodes;
+import dev.waybill.storage.table.DataFile;
+import dev.waybill.storage.table.TableSnapshot;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -68,7 +67,9 @@ record RowIdentity(BindingState state) {
   /** Joins the rows of a scan with the list of its files, by the file index of their positions. */
   Result addFileUri(PlanNode plan) {
     PlanNode source = plan;
-    while (source instanceof Filter || source instanceof Project || (source instanceof Window window && !isOrdinal(window))) {
+    while (source instanceof Filter
+        || source instanceof Project
+        || (source instanceof Window window && !isOrdinal(window))) {
       source = source.inputs().getFirst();
     }
     if (source instanceof ConstantRows) {
@@ -76,25 +77,39 @@ record RowIdentity(BindingState state) {
     }
     Optional<IdentifiedPlan> rows = findIdentity(plan).filter(found -> found.columns().size() == 1);
     if (!(source instanceof Scan scan) || rows.isEmpty()) {
-      throw FileOptions.createRefusal("input_file_name after a join, union or aggregation, or of a table that Waybill created,");
+      throw FileOptions.createRefusal(
+          "input_file_name after a join, union or aggregation, or of a table that Waybill created,");
     }
     TableSnapshot table = Objects.requireNonNull(state.getScannedTables().get(scan.tableName()));
-    SqlLimits.checkLimit("number of files for input_file_name", table.files().getFileCount(), MAX_NAMED_FILE_COUNT);
+    SqlLimits.checkLimit(
+        "number of files for input_file_name", table.files().getFileCount(), MAX_NAMED_FILE_COUNT);
     List<List<Literal>> files = new ArrayList<>();
     for (DataFile file : table.files()) {
       String uri = DataFile.resolveUri(table.uri(), file.path());
       files.add(
           List.of(
               Literal.of(Type.BIGINT, (long) files.size()),
-              Literal.of(Type.VARCHAR, (uri.startsWith("/") ? "file://" : "") + UrlEscapers.urlFragmentEscaper().escape(uri))));
+              Literal.of(
+                  Type.VARCHAR,
+                  (uri.startsWith("/") ? "file://" : "")
+                      + UrlEscapers.urlFragmentEscaper().escape(uri))));
     }
-    List<Column> outputs = Lists.map(List.of(Type.BIGINT, Type.VARCHAR), state.getColumnFactory()::createColumn);
+    List<Column> outputs =
+        Lists.map(List.of(Type.BIGINT, Type.VARCHAR), state.getColumnFactory()::createColumn);
     Expression fileIndex =
-        FunctionRegistry.resolveCall("//", rows.get().columns().getFirst(), Literal.of(Type.BIGINT, 1L << Scan.ROW_INDEX_BITS));
+        FunctionRegistry.resolveCall(
+            "//",
+            rows.get().columns().getFirst(),
+            Literal.of(Type.BIGINT, 1L << Scan.ROW_INDEX_BITS));
     var projection = new ProjectionBuilder(rows.get().plan(), state.getColumnFactory());
-    Expression condition = FunctionRegistry.resolveCall("=", projection.addColumn(fileIndex), outputs.getFirst());
+    Expression condition =
+        FunctionRegistry.resolveCall("=", projection.addColumn(fileIndex), outputs.getFirst());
     return new Result(
-        LogicalPlans.createJoin(JoinType.LEFT, projection.build(), new ConstantRows(files, outputs), List.of(condition)),
+        LogicalPlans.createJoin(
+            JoinType.LEFT,
+            projection.build(),
+            new ConstantRows(files, outputs),
+            List.of(condition)),
         outputs.getLast());
   }
 

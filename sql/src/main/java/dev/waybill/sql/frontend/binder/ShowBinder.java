@@ -1,10 +1,7 @@
 package dev.waybill.sql.frontend.binder;
 
-import dev.waybill.storage.table.PathTable;
-
-import dev.waybill.common.setting.DialectOptions;
-
 import com.google.common.base.Joiner;
+import dev.waybill.common.setting.DialectOptions;
 import dev.waybill.common.type.Field;
 import dev.waybill.common.type.PartitionField;
 import dev.waybill.common.type.TableDefinition;
@@ -14,8 +11,8 @@ import dev.waybill.plan.node.ConstantRows;
 import dev.waybill.sql.frontend.binder.RootQueryBinder.BoundQuery;
 import dev.waybill.sql.frontend.parser.FileClauses;
 import dev.waybill.sql.frontend.parser.SqlException;
-import dev.waybill.sql.frontend.parser.SqlParser.DescribeContext;
 import dev.waybill.sql.frontend.parser.SqlParser.AddPartitionsContext;
+import dev.waybill.sql.frontend.parser.SqlParser.DescribeContext;
 import dev.waybill.sql.frontend.parser.SqlParser.LocatedPartitionContext;
 import dev.waybill.sql.frontend.parser.SqlParser.QueryStatementContext;
 import dev.waybill.sql.frontend.parser.SqlParser.ShowSchemasContext;
@@ -27,6 +24,7 @@ import dev.waybill.sql.frontend.parser.Syntax;
 import dev.waybill.sql.frontend.parser.ViewDefinition;
 import dev.waybill.sql.rewrite.Lists;
 import dev.waybill.storage.scan.HivePartitions;
+import dev.waybill.storage.table.PathTable;
 import dev.waybill.storage.table.TableHistory;
 import dev.waybill.storage.table.TableSnapshot;
 import java.util.ArrayList;
@@ -83,7 +81,8 @@ public final class ShowBinder {
                     || (state.findViewText(name) != null && !root.isExternalTable(name)))
             .map(name -> name.substring(prefix.length()))
             .filter(compilePattern(syntax.string()))
-            .map(name -> List.of(schema, name, false)).toList());
+            .map(name -> List.of(schema, name, false))
+            .toList());
   }
 
   public BoundQuery bindCurrentSchema() {
@@ -95,12 +94,17 @@ public final class ShowBinder {
     String schema = state.getOptions().schema();
     return schema.contains(".")
         ? List.of(schema.split("\\.", 2))
-        : List.of("spark_catalog", schema.equals(DialectOptions.DEFAULT_SCHEMA) ? "default" : schema);
+        : List.of(
+            "spark_catalog", schema.equals(DialectOptions.DEFAULT_SCHEMA) ? "default" : schema);
   }
 
   /** An external catalog shows the schemas that have a visible table. */
   public BoundQuery bindSchemas(ShowSchemasContext syntax) {
-    String prefix = (syntax.identifier() == null ? "spark_catalog" : Syntax.getLowerCaseIdentifier(syntax.identifier())) + ".";
+    String prefix =
+        (syntax.identifier() == null
+                ? "spark_catalog"
+                : Syntax.getLowerCaseIdentifier(syntax.identifier()))
+            + ".";
     Stream<String> names =
         prefix.equals("spark_catalog.")
             ? InformationSchema.streamSchemaNames(state)
@@ -109,10 +113,7 @@ public final class ShowBinder {
                 .map(name -> name.substring(prefix.length(), name.lastIndexOf('.')))
                 .distinct();
     return createQuery(
-        List.of("namespace"),
-        names
-            .filter(compilePattern(syntax.string()))
-            .map(List::of));
+        List.of("namespace"), names.filter(compilePattern(syntax.string())).map(List::of));
   }
 
   public BoundQuery bindTable(ShowTableContext syntax) {
@@ -201,11 +202,14 @@ public final class ShowBinder {
 
   /** A partition at its default location is visible already, so this only refuses any other. */
   public BoundQuery bindAddedPartitions(AddPartitionsContext syntax) {
-// This reports an unknown table.
-var _ = new FromBinder(new QueryBinder(state.createDescribingState())).bindTableName(syntax.name());
+    // This reports an unknown table.
+    var _ =
+        new FromBinder(new QueryBinder(state.createDescribingState())).bindTableName(syntax.name());
     String name = root.resolveName(syntax.name());
     Optional<String> tableUri =
-        ExternalTables.findView(state, name).filter(_ -> state.findHiveTable(name).isEmpty()).map(view -> ExternalTables.getClauses(view).path());
+        ExternalTables.findView(state, name)
+            .filter(_ -> state.findHiveTable(name).isEmpty())
+            .map(view -> ExternalTables.getClauses(view).path());
     for (LocatedPartitionContext partition : syntax.locatedPartition()) {
       Map<String, String> texts = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
       partition.partitionValues().partitionValue().stream()
@@ -213,13 +217,23 @@ var _ = new FromBinder(new QueryBinder(state.createDescribingState())).bindTable
           .forEach(value ->
               texts.put(
                   Syntax.getIdentifier(value.identifier()),
-                  Syntax.findNodes(value, StringContext.class).stream().map(Syntax::getStringValue).findFirst().orElse(value.value().getText())));
-      String path = listPartitionColumns(name).stream().map(column -> "/" + column + "=" + texts.get(column)).collect(Collectors.joining());
+                  Syntax.findNodes(value, StringContext.class).stream()
+                      .map(Syntax::getStringValue)
+                      .findFirst()
+                      .orElse(value.value().getText())));
+      String path =
+          listPartitionColumns(name).stream()
+              .map(column -> "/" + column + "=" + texts.get(column))
+              .collect(Collectors.joining());
       if (partition.string() != null
           && !tableUri
               .map(uri -> new PathTable(uri + path, Map.of()))
-              .equals(Optional.of(new PathTable(Syntax.getStringValue(partition.string()), Map.of())))) {
-        throw SqlException.createUnsupported(partition, "A partition with its own LOCATION, instead of KEY=VALUE below that of an external table,");
+              .equals(
+                  Optional.of(
+                      new PathTable(Syntax.getStringValue(partition.string()), Map.of())))) {
+        throw SqlException.createUnsupported(
+            partition,
+            "A partition with its own LOCATION, instead of KEY=VALUE below that of an external table,");
       }
     }
     return createQuery(List.of("status"), Stream.of(List.of("OK")));
@@ -367,7 +381,12 @@ var _ = new FromBinder(new QueryBinder(state.createDescribingState())).bindTable
   private BoundQuery createQuery(List<Field> fields, List<? extends List<?>> rows) {
     var plan =
         new ConstantRows(
-            Lists.map(rows, row -> IntStream.range(0, fields.size()).mapToObj(index -> Literal.of(fields.get(index).type(), row.get(index))).toList()),
+            Lists.map(
+                rows,
+                row ->
+                    IntStream.range(0, fields.size())
+                        .mapToObj(index -> Literal.of(fields.get(index).type(), row.get(index)))
+                        .toList()),
             Lists.map(fields, field -> state.getColumnFactory().createColumn(field.type())));
     return new BoundQuery(plan, fields, Map.of(), List.of());
   }

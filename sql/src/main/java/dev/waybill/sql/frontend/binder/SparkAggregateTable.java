@@ -80,7 +80,7 @@ final class SparkAggregateTable {
     define("std", 1, 1, call -> call.getStatistics().deferStatistic("stddev"));
     define("kurtosis", 1, 1, call -> call.getStatistics().deferStatistic("kurtosis_pop"));
     define("regr_r2", 2, 2, call -> call.getStatistics().bindDetermination());
-define("skewness", 1, 1, call -> call.getStatistics().bindSkewness());
+    define("skewness", 1, 1, call -> call.getStatistics().bindSkewness());
     define(
         "covar_pop covar_samp regr_count regr_sxx regr_syy regr_sxy regr_intercept",
         2,

@@ -1,7 +1,5 @@
 package dev.waybill.sql.frontend.binder;
 
-import java.util.Set;
-
 import dev.waybill.common.type.Field;
 import dev.waybill.common.type.ListType;
 import dev.waybill.common.type.StructType;
@@ -25,6 +23,7 @@ import dev.waybill.sql.rewrite.Lists;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /** Translates one function call of the Spark dialect. */
 record SparkCallBinder(ExpressionBinder binder, FunctionCallContext call) {
@@ -49,7 +48,8 @@ record SparkCallBinder(ExpressionBinder binder, FunctionCallContext call) {
           "timediff",
           "timestampdiff");
 
-  static final Set<String> SESSION_FUNCTIONS = Set.of("current_catalog", "current_database", "current_schema");
+  static final Set<String> SESSION_FUNCTIONS =
+      Set.of("current_catalog", "current_database", "current_schema");
 
   Expression bindCall() {
     BindingState state = binder.getState();
@@ -156,7 +156,10 @@ record SparkCallBinder(ExpressionBinder binder, FunctionCallContext call) {
         || name.equals(PythonCallBinder.STREAM_NAME)) {
       return PythonCallBinder.bindCall(binder, call, name);
     } else if (SESSION_FUNCTIONS.contains(name) && call.arguments() == null) {
-      return Literal.of(Type.VARCHAR, ShowBinder.splitCurrentSchema(binder.getState()).get(name.equals("current_catalog") ? 0 : 1));
+      return Literal.of(
+          Type.VARCHAR,
+          ShowBinder.splitCurrentSchema(binder.getState())
+              .get(name.equals("current_catalog") ? 0 : 1));
     }
     if (!name.equals("struct") && !UNIT_FUNCTIONS.containsKey(name) && !dialect.isFunction(name)) {
       throw SqlException.createUnsupported(call, "The function " + name);

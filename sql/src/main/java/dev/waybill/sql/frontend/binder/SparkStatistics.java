@@ -44,7 +44,8 @@ record SparkStatistics(SparkAggregateBinder call, Dialect dialect, List<Expressi
     Expression dividend = resolveCall("*", deferStatistic("regr_sxy"), deferStatistic("regr_sxy"));
     return resolveCall(
         "if",
-        SpecialForms.createAnd(List.of(resolveCall(">", divisor, ZERO), resolveCall("isfinite", divisor))),
+        SpecialForms.createAnd(
+            List.of(resolveCall(">", divisor, ZERO), resolveCall("isfinite", divisor))),
         dialect.resolveCall("try_divide", List.of(dividend, divisor)),
         deferStatistic("regr_r2"));
   }

@@ -1,7 +1,5 @@
 package dev.waybill.sql.frontend.binder;
 
-import dev.waybill.sql.frontend.parser.SqlParser.ColumnReferenceContext;
-
 import com.google.common.collect.Iterables;
 import dev.waybill.common.setting.DialectOptions;
 import dev.waybill.common.type.Field;
@@ -13,6 +11,7 @@ import dev.waybill.function.SpecialForms;
 import dev.waybill.plan.expression.Expression;
 import dev.waybill.plan.expression.Literal;
 import dev.waybill.sql.frontend.parser.SqlException;
+import dev.waybill.sql.frontend.parser.SqlParser.ColumnReferenceContext;
 import dev.waybill.sql.frontend.parser.SqlParser.ExpressionContext;
 import dev.waybill.sql.frontend.parser.SqlParser.FunctionCallContext;
 import dev.waybill.sql.frontend.parser.SqlParser.GroupingElementContext;
@@ -103,7 +102,8 @@ final class TimeWindows {
 
   /** Returns the last time that belongs to {@code window}. */
   static Expression bindLastTime(ExpressionBinder binder, Expression window) {
-    return InlinedCalls.bindTemplate(binder, "w.`end` - INTERVAL 1 MICROSECOND", Map.of("w", window));
+    return InlinedCalls.bindTemplate(
+        binder, "w.`end` - INTERVAL 1 MICROSECOND", Map.of("w", window));
   }
 
   private static void collectCalls(ParserRuleContext node, List<FunctionCallContext> calls) {
@@ -197,14 +197,19 @@ final class TimeWindows {
   private void addSessions(ExpressionContext gap) {
     boolean isConstant = Syntax.findNodes(gap, ColumnReferenceContext.class).isEmpty();
     if (select.groupBy() == null || (isConstant && evaluateMicros(gap) <= 0)) {
-      throw SqlException.createInvalid(call, "session_window belongs in GROUP BY, and requires a positive gap");
+      throw SqlException.createInvalid(
+          call, "session_window belongs in GROUP BY, and requires a positive gap");
     }
     addFilter(binder -> binder.bindCondition(select.where));
     if (isConstant) {
       addTemplate("expiry", "t + %dL".formatted(evaluateMicros(gap)));
     } else {
       addValue("gap", binder -> binder.bindExpression(gap));
-      addTemplate("expiry", getValue("gap").type().equals(Type.VARCHAR) ? "unix_micros(time + CAST(gap AS INTERVAL))" : "unix_micros(time + gap)");
+      addTemplate(
+          "expiry",
+          getValue("gap").type().equals(Type.VARCHAR)
+              ? "unix_micros(time + CAST(gap AS INTERVAL))"
+              : "unix_micros(time + gap)");
       addFilter(binder -> InlinedCalls.bindTemplate(binder, "expiry > t", values));
     }
     var keys = new StringJoiner(", ", "PARTITION BY ", "").add("0");
@@ -219,7 +224,10 @@ final class TimeWindows {
         keys.add(keyName);
       }
     }
-    addTemplate("previous", "max(expiry) OVER (%s ORDER BY t ROWS BETWEEN UNBOUNDED PRECEDING AND 1 PRECEDING)".formatted(keys));
+    addTemplate(
+        "previous",
+        "max(expiry) OVER (%s ORDER BY t ROWS BETWEEN UNBOUNDED PRECEDING AND 1 PRECEDING)"
+            .formatted(keys));
     addTemplate("first", "max(if(t <= previous, NULL, t)) OVER (%s ORDER BY t)".formatted(keys));
     addTemplate("latest", "max(expiry) OVER (%s, first)".formatted(keys));
     addTemplate("window", BOUNDS.formatted("latest"));

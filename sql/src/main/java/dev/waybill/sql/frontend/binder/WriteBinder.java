@@ -174,7 +174,10 @@ public final class WriteBinder {
               new TableChange.Compact(insertion.requirePartitionValues()),
               createInput(applySortOrder(bindCompactedRows(reference), table), table, false));
       case VacuumContext vacuum ->
-          new BoundWrite(name, new TableChange.Expire(bindRetention(vacuum).toMillis(), bindKeptCount(vacuum)), null);
+          new BoundWrite(
+              name,
+              new TableChange.Expire(bindRetention(vacuum).toMillis(), bindKeptCount(vacuum)),
+              null);
       default -> {
         var changes =
             new RowChangeBinder(queries, table, state.findTable(name).orElseThrow(), syntax);
@@ -277,7 +280,8 @@ public final class WriteBinder {
 
   private static int bindKeptCount(VacuumContext syntax) {
     if (syntax.count != null && !syntax.count.getText().matches("[1-9]\\d{0,8}")) {
-      throw SqlException.createInvalid(syntax, "RETAIN LAST requires a positive number of snapshots");
+      throw SqlException.createInvalid(
+          syntax, "RETAIN LAST requires a positive number of snapshots");
     }
     return syntax.count == null ? 0 : Integer.parseInt(syntax.count.getText());
   }

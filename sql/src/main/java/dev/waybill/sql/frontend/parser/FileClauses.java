@@ -1,8 +1,6 @@
 package dev.waybill.sql.frontend.parser;
 
 import com.google.common.collect.ImmutableMap;
-import dev.waybill.sql.frontend.parser.SqlParser;
-
 import dev.waybill.sql.frontend.parser.SqlParser.ArgumentContext;
 import dev.waybill.sql.frontend.parser.SqlParser.BooleanLiteralContext;
 import dev.waybill.sql.frontend.parser.SqlParser.ComparisonContext;
@@ -67,17 +65,34 @@ public record FileClauses(String path, String format, Map<String, String> option
           "plain_json",
           "read_parquet",
           "plain_parquet");
+
   /** Hive before 3.0 misspells {@code collection.delim}. */
-private static final Map<String, String> HIVE_PROPERTIES =
-      ImmutableMap.<String, String>builder().put("collection.delim", "itemsep").put("colelction.delim", "itemsep").put("mapkey.delim", "keysep").putAll(Map.of("field.delim", "sep",
-          "serialization.null.format", "nullvalue",
-          "escape.delim", "escaped by",
-          "line.delim", "linesep",
-          "separatorchar", "sep",
-          "quotechar", "quote",
-          "escapechar", "escape",
-          "skip.header.line.count", "skip.header.line.count",
-          "skip.footer.line.count", "skip.footer.line.count")).buildOrThrow();
+  private static final Map<String, String> HIVE_PROPERTIES =
+      ImmutableMap.<String, String>builder()
+          .put("collection.delim", "itemsep")
+          .put("colelction.delim", "itemsep")
+          .put("mapkey.delim", "keysep")
+          .putAll(
+              Map.of(
+                  "field.delim",
+                  "sep",
+                  "serialization.null.format",
+                  "nullvalue",
+                  "escape.delim",
+                  "escaped by",
+                  "line.delim",
+                  "linesep",
+                  "separatorchar",
+                  "sep",
+                  "quotechar",
+                  "quote",
+                  "escapechar",
+                  "escape",
+                  "skip.header.line.count",
+                  "skip.header.line.count",
+                  "skip.footer.line.count",
+                  "skip.footer.line.count"))
+          .buildOrThrow();
 
   /** Returns the files of a reference such as {@code parquet.`/data/t`}. */
   public static Optional<FileClauses> findPath(NameContext name) {
@@ -232,9 +247,13 @@ private static final Map<String, String> HIVE_PROPERTIES =
               .ifPresent(value -> options.put(key, value)));
     }
     if (format.equals("hive")) {
-      Optional.ofNullable(properties.get("serialization.format")).ifPresent(value -> options.putIfAbsent("sep", value));
+      Optional.ofNullable(properties.get("serialization.format"))
+          .ifPresent(value -> options.putIfAbsent("sep", value));
       // Hive takes digits as the code of a separator.
-      options.replaceAll((key, value) -> key.endsWith("sep") && value.matches("\\d{1,3}") ? Character.toString(Integer.parseInt(value)) : value);
+      options.replaceAll((key, value) ->
+          key.endsWith("sep") && value.matches("\\d{1,3}")
+              ? Character.toString(Integer.parseInt(value))
+              : value);
     }
   }
 
@@ -259,9 +278,9 @@ private static final Map<String, String> HIVE_PROPERTIES =
       case SqlParser.LINES -> properties.put("line.delim", value);
       case SqlParser.ESCAPED -> properties.put("escape.delim", value);
       // Spark parses this clause and ignores it, so its files have the default text.
- case SqlParser.NULL -> {}
+      case SqlParser.NULL -> {}
       case SqlParser.COLLECTION -> properties.put("collection.delim", value);
- default -> properties.put("mapkey.delim", value);
+      default -> properties.put("mapkey.delim", value);
     }
   }
 

@@ -1,9 +1,5 @@
 package dev.waybill.sql.frontend.parser;
 
-import java.util.Optional;
-import java.util.stream.Stream;
-import java.util.StringJoiner;
-
 import com.google.common.collect.Iterables;
 import dev.waybill.common.setting.DialectOptions;
 import dev.waybill.sql.frontend.parser.SqlParser.ArgumentContext;
@@ -13,7 +9,9 @@ import dev.waybill.sql.frontend.parser.SqlParser.StringLiteralContext;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Collectors;
+import java.util.Optional;
+import java.util.StringJoiner;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Translates a call of one of Iceberg's Spark procedures to the equivalent statement. */
@@ -28,22 +26,30 @@ final class Procedures {
   private record Procedure(String statement, int requiredCount, List<Parameter> parameters) {}
 
   private static final Procedure ROLLBACK =
-      new Procedure("RESTORE TABLE", 1, List.of(new Parameter("snapshot_id", "TO VERSION AS OF (%s)")));
+      new Procedure(
+          "RESTORE TABLE", 1, List.of(new Parameter("snapshot_id", "TO VERSION AS OF (%s)")));
   private static final Map<String, Procedure> PROCEDURES =
       Map.of(
-          "rollback_to_snapshot", ROLLBACK,
-          "set_current_snapshot", ROLLBACK,
+          "rollback_to_snapshot",
+          ROLLBACK,
+          "set_current_snapshot",
+          ROLLBACK,
           "rollback_to_timestamp",
-              new Procedure("RESTORE TABLE", 1, List.of(new Parameter("timestamp", "TO TIMESTAMP AS OF (%s)"))),
+          new Procedure(
+              "RESTORE TABLE", 1, List.of(new Parameter("timestamp", "TO TIMESTAMP AS OF (%s)"))),
           "expire_snapshots",
-              new Procedure("VACUUM", 0,
-                  List.of(
-                      new Parameter("older_than", "BEFORE (%s)"),
-                      new Parameter("retain_last", "RETAIN LAST %s"),
-                      new Parameter("max_concurrent_deletes", ""),
-                      new Parameter("stream_results", ""))),
-          "rewrite_data_files", createCompaction("strategy", "sort_order", "options", "where"),
-          "rewrite_position_delete_files", createCompaction("options", "where"));
+          new Procedure(
+              "VACUUM",
+              0,
+              List.of(
+                  new Parameter("older_than", "BEFORE (%s)"),
+                  new Parameter("retain_last", "RETAIN LAST %s"),
+                  new Parameter("max_concurrent_deletes", ""),
+                  new Parameter("stream_results", ""))),
+          "rewrite_data_files",
+          createCompaction("strategy", "sort_order", "options", "where"),
+          "rewrite_position_delete_files",
+          createCompaction("options", "where"));
 
   private Procedures() {}
 
@@ -53,7 +59,9 @@ final class Procedures {
     if (procedure == null) {
       throw SqlException.createUnsupported(call, "The procedure " + parts.getLast());
     }
-    List<String> names = Stream.concat(Stream.of("table"), procedure.parameters().stream().map(Parameter::name)).toList();
+    List<String> names =
+        Stream.concat(Stream.of("table"), procedure.parameters().stream().map(Parameter::name))
+            .toList();
     Map<String, ExpressionContext> arguments = new HashMap<>();
     for (ArgumentContext argument : Syntax.getArguments(call.arguments())) {
       String name =
@@ -74,19 +82,22 @@ final class Procedures {
             parts.size() == 3 ? parts.getFirst() : "spark_catalog",
             dialect);
     if (arguments.size() < procedure.requiredCount()) {
-      throw SqlException.createInvalid(call, "%s requires the arguments %s".formatted(parts.getLast(), names));
+      throw SqlException.createInvalid(
+          call, "%s requires the arguments %s".formatted(parts.getLast(), names));
     }
     var statement = new StringJoiner(" ").add(procedure.statement()).add(table);
     for (Parameter parameter : procedure.parameters()) {
       Optional.ofNullable(arguments.get(parameter.name()))
-          .ifPresent(argument -> statement.add(parameter.clause().formatted(Syntax.getSourceText(argument))));
+          .ifPresent(argument ->
+              statement.add(parameter.clause().formatted(Syntax.getSourceText(argument))));
     }
     return statement.toString();
   }
 
   /** These arguments change only the layout of the files. */
   private static Procedure createCompaction(String... ignoredNames) {
-    return new Procedure("OPTIMIZE", 0, Stream.of(ignoredNames).map(name -> new Parameter(name, "")).toList());
+    return new Procedure(
+        "OPTIMIZE", 0, Stream.of(ignoredNames).map(name -> new Parameter(name, "")).toList());
   }
 
   private static String formatTable(

@@ -1,7 +1,5 @@
 package dev.waybill.sql.frontend.parser;
 
-import dev.waybill.sql.frontend.parser.SqlParser;
-
 import dev.waybill.common.error.ErrorCode;
 import java.util.List;
 import java.util.Locale;
@@ -42,16 +40,21 @@ final class SyntaxErrors {
               "^¦(GRANT|REVOKE|PRAGMA|ATTACH|INSTALL|LOAD|PREPARE|EXECUTE|SUMMARIZE)\\b"),
           new Feature("$1 $2", "^(CREATE|DROP|SHOW|ALTER) (?:OR REPLACE )?¦(\\w+)"),
           new Feature("A branch", "^ALTER TABLE .* (CREATE|REPLACE|DROP) ¦?BRANCH"),
-          new Feature("Dropping several partitions in one statement", "^ALTER TABLE .*\\) ¦, PARTITION"),
+          new Feature(
+              "Dropping several partitions in one statement", "^ALTER TABLE .*\\) ¦, PARTITION"),
           new Feature("Altering one partition", "^ALTER TABLE [^¦]*¦PARTITION \\("),
           new Feature("SET $1", "^ALTER TABLE .* SET ¦(LOCATION|FILEFORMAT|SERDE\\w*|IDENTIFIER)"),
-          new Feature("The LOCATION of a schema", "^CREATE (SCHEMA|DATABASE|NAMESPACE) .*¦LOCATION"),
+          new Feature(
+              "The LOCATION of a schema", "^CREATE (SCHEMA|DATABASE|NAMESPACE) .*¦LOCATION"),
           new Feature("COMMENT ON $1", "^COMMENT ON ¦(\\w+)"),
           new Feature("DROP TEMPORARY $1", "^DROP TEMP\\w* ¦(\\w+)"),
           new Feature("MERGE WITH SCHEMA EVOLUTION", "MERGE ¦WITH SCHEMA"),
-          new Feature("WITH SCHEMA in a view", "^CREATE .* (¦WITH SCHEMA|WITH ¦SCHEMA|WITH SCHEMA ¦)"),
+          new Feature(
+              "WITH SCHEMA in a view", "^CREATE .* (¦WITH SCHEMA|WITH ¦SCHEMA|WITH SCHEMA ¦)"),
           new Feature("EXPLAIN $1", "^EXPLAIN ¦(CODEGEN|COST|LOGICAL)"),
-          new Feature("SHOW COLUMNS with a separate schema, instead of SCHEMA.TABLE,", "^SHOW COLUMNS .* \\w+ ¦(IN|FROM) "),
+          new Feature(
+              "SHOW COLUMNS with a separate schema, instead of SCHEMA.TABLE,",
+              "^SHOW COLUMNS .* \\w+ ¦(IN|FROM) "),
           new Feature("SHOW CREATE TABLE ... AS SERDE", "^SHOW CREATE .*¦AS SERDE"),
           new Feature("A data source with a class name", "USING \\w+ ¦\\. \\w+"),
           new Feature("WITH options after a table", "\\S ¦WITH \\( \\S+$"),
@@ -64,10 +67,14 @@ final class SyntaxErrors {
           new Feature("SHOW TABLES $1", "^SHOW TABLES ¦(\\w+)"),
           new Feature(
               "DESCRIBE $1", "^DESC\\w* (?:TABLE )?(DETAIL|HISTORY|FUNCTION|SCHEMA|DATABASE) ¦"),
-          new Feature("DESCRIBE of a column or a partition, or AS JSON,", "^DESC\\w* (?!SELECT|QUERY|WITH)[^¦(]*\\w ¦\\w"),
-new Feature("CREATE TEMPORARY $1", "^CREATE (?:OR REPLACE )?TEMP\\w* ¦(\\w+)"),
+          new Feature(
+              "DESCRIBE of a column or a partition, or AS JSON,",
+              "^DESC\\w* (?!SELECT|QUERY|WITH)[^¦(]*\\w ¦\\w"),
+          new Feature("CREATE TEMPORARY $1", "^CREATE (?:OR REPLACE )?TEMP\\w* ¦(\\w+)"),
           new Feature("INSERT OVERWRITE ... IF NOT EXISTS", "\\) ¦IF NOT EXISTS"),
-          new Feature("FROM ... INSERT", "\\S (¦INSERT (INTO|OVERWRITE)|INSERT ¦(INTO|OVERWRITE)|INSERT OVERWRITE ¦TABLE)"),
+          new Feature(
+              "FROM ... INSERT",
+              "\\S (¦INSERT (INTO|OVERWRITE)|INSERT ¦(INTO|OVERWRITE)|INSERT OVERWRITE ¦TABLE)"),
           new Feature(
               "Renaming a partition, or a column without the keyword COLUMN,",
               "^ALTER TABLE .* RENAME ¦"),
@@ -94,7 +101,6 @@ new Feature("CREATE TEMPORARY $1", "^CREATE (?:OR REPLACE )?TEMP\\w* ¦(\\w+)"),
           new Feature("Pipe syntax", "¦\\| >|\\| ¦>"),
           new Feature("MAX RECURSION LEVEL", "¦MAX RECURSION"),
           new Feature("$1 of a join without parentheses", "¦((?:UN)?PIVOT) \\("),
-          
           new Feature("SELECT TOP", "SELECT TOP ¦"),
           new Feature("LIMIT with a percentage", "LIMIT \\S+ (% ¦|¦PERCENT)"),
           new Feature("The operator $1", "\\b(GLOB|RLIKE|REGEXP|DIV) ¦"),
@@ -121,7 +127,8 @@ new Feature("CREATE TEMPORARY $1", "^CREATE (?:OR REPLACE )?TEMP\\w* ¦(\\w+)"),
     }
     if (startsNameWithDigit(tokens, offendingToken.getTokenIndex())
         || startsNameWithDigit(tokens, offendingToken.getTokenIndex() - 1)) {
-      return SqlException.createUnsupported(offendingToken, "An unquoted name that starts with a digit");
+      return SqlException.createUnsupported(
+          offendingToken, "An unquoted name that starts with a digit");
     }
     String cause =
         switch (offendingToken.getType()) {

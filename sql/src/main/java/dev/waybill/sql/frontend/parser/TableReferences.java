@@ -1,9 +1,9 @@
 package dev.waybill.sql.frontend.parser;
 
 import dev.waybill.common.setting.DialectOptions;
+import dev.waybill.sql.frontend.parser.SqlParser.AddPartitionsContext;
 import dev.waybill.sql.frontend.parser.SqlParser.CommonTableContext;
 import dev.waybill.sql.frontend.parser.SqlParser.CreateContext;
-import dev.waybill.sql.frontend.parser.SqlParser.AddPartitionsContext;
 import dev.waybill.sql.frontend.parser.SqlParser.DescribeContext;
 import dev.waybill.sql.frontend.parser.SqlParser.FunctionCallContext;
 import dev.waybill.sql.frontend.parser.SqlParser.FunctionSchemaContext;
@@ -42,8 +42,9 @@ public final class TableReferences {
   private static final Pattern DEFAULT_SCHEMA = Pattern.compile("^(main|public)\\.");
 
   private static final Pattern METADATA_TABLE =
-      Pattern.compile("([^.]+\\..+)\\.(snapshots|history|refs|partitions|(all_)?((data_|delete_)?files|manifests|entries)"
- + "|metadata_log_entries|position_deletes|changes|(tag|branch)_[^.]+|snapshot_id_\\d{1,19})");
+      Pattern.compile(
+          "([^.]+\\..+)\\.(snapshots|history|refs|partitions|(all_)?((data_|delete_)?files|manifests|entries)"
+              + "|metadata_log_entries|position_deletes|changes|(tag|branch)_[^.]+|snapshot_id_\\d{1,19})");
 
   private TableReferences() {}
 
@@ -197,7 +198,7 @@ public final class TableReferences {
         || parent instanceof TableQueryContext
         || parent instanceof DescribeContext
         || parent instanceof LikeClauseContext
-|| parent instanceof AddPartitionsContext
+        || parent instanceof AddPartitionsContext
         || parent instanceof ShowTableContext;
   }
 }
