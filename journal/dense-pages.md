@@ -33,6 +33,16 @@ These figures include code that is not compiled yet. After 60,000 requests, one 
 40% is in the kernel, and no method has over 8%. Compiling Netty at a tenth of the thresholds saved 1.6 s of the first 50,000 requests, and cost 1.0 s more in the compiler.
 Neither that, nor `sendfile`, nor a native transport was adopted: the copy that `sendfile` avoids is 8% of the time, and TLS could not use it.
 
+## Trimming that removed nothing
+
+A server trims a response for another host if over 4% of it is in pages that may have unrequested rows. It counted every shared page at either end of a piece, and
+with page groups a piece is one shared page. So on 400 workers, every response of at least 32 KiB was read into the heap, verified, and copied twice more, for nothing.
+No test or benchmark on one host takes that path. The index now tells whether a page really extends beyond the request.
+
+With the server forced to treat its peer as another host, and warm caches and code, a response of 127 KB takes 112 to 194 µs instead of 215 to 249.
+
+A reader also received the next group's page whenever the last partition of its own group was empty in that run. The index now assigns such partitions to the group's last page.
+
 ## Denser integers
 
 The input is one run of each of the 40 largest shuffles of the night at scale 8, divided as on 400 workers, and weighted by their rows.
@@ -50,6 +60,11 @@ The input is one run of each of the 40 largest shuffles of the night at scale 8,
 
 Writing takes 117 instead of 110 ns per row in that harness, whose input is not in the processor cache, and decoding 18.2 instead of 16.6. That
 buys 1.64 bytes, or 31 ns on the cluster. A further pass must save 1.5 bits per value, which is 3.5 ns there. On one host it is no gain. Sorting would cost about what it saves.
+
+## Local copies
+
+The copy of a subdividing task went to a file as soon as long-lived outputs filled their half of the off-heap memory, while the half for segments was idle. It may now use
+three quarters of that half. On the terabyte night such tasks read up to 2.6 TB, in pieces of 100 to 270 MB, and the additional memory is 200 MB. The gain was not measured.
 
 ## Reordering rows
 

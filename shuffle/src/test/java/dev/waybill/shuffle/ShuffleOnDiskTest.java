@@ -189,6 +189,7 @@ class ShuffleOnDiskTest {
     long segmentCount =
         plan.segments().stream().map(ChunkPlan.Segment::extent).filter(isInFile).count();
     assertThat(segmentCount).isGreaterThan(30);
+    assertThat(plan.boundaryPageBytes()).as("bytes that a server would trim").isZero();
     assertThat(plan.listExtents()).filteredOn(isInFile).hasSizeLessThan((int) segmentCount / 5);
     long[] expectedIds =
         Arrays.stream(createIds(0, (long) mapCount * mapRowCount))
@@ -202,6 +203,43 @@ class ShuffleOnDiskTest {
       assertThat(TestWorker.readAllSlices(client.openReader(input, range), range))
           .isEqualTo(expectedIds);
     }
+  }
+
+  @Test
+  void sendsEachPageOfSparseGroupsOnceAndTrimsOnlyPartialGroups() throws IOException {
+    startWorkers(TestWorker.IN_MEMORY, Long.MAX_VALUE);
+    int groupWidth = PARTITION_COUNT / 20;
+    var groups =
+        new PageGroups(IntStream.rangeClosed(1, 20).mapToObj(index -> index * groupWidth).toList());
+    source.service.getStore().openShuffle(SHUFFLE_ID, TestWorker.TYPES, PARTITION_COUNT, groups);
+    // Two thirds of the partitions are empty, and one is large.
+    source.writeOutput(
+        0,
+        0,
+        PARTITION_COUNT,
+        createIds(0, 6000),
+        id -> id % 4 == 0 ? 9 * groupWidth - 3 : hashId(id, 20 * groupWidth / 3) * 3);
+    var outputs = OutputSet.of(source.getEntry().incarnation(), SHUFFLE_ID, new int[1], new int[1]);
+    RunSet runs =
+        source.service.getStore().resolveOutputs(outputs, ReadPattern.SEQUENTIAL, 0).join().runs();
+
+    long sentBytes = 0;
+    for (int start = 0; start < 20 * groupWidth; start += groupWidth) {
+      ChunkPlan plan =
+          runs.planChunk(
+              new ChunkRequest(
+                  PartitionRange.ofSingleSlice(start, start + groupWidth), 0, 1 << 20));
+      assertThat(plan.boundaryPageBytes()).isZero();
+      sentBytes += plan.listExtents().stream().mapToInt(Extent::byteLength).sum();
+    }
+
+    assertThat(sentBytes).isEqualTo(runs.getByteCount());
+    assertThat(
+            runs.planChunk(new ChunkRequest(PartitionRange.ofSingleSlice(3, 9), 0, 1 << 20))
+                .boundaryPageBytes())
+        .isPositive();
+    assertThat(reader.readIds(createTable(1, PARTITION_COUNT, source.getEntry())))
+        .isEqualTo(createIds(0, 6000));
   }
 
   @Test

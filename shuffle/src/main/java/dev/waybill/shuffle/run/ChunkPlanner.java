@@ -26,7 +26,6 @@ final class ChunkPlanner {
                   .getPath()
                   .compareTo(((FileByteStore) right.extent().store()).getPath());
 
-  private final int partitionCount;
   private final int partitionStart;
   private final int partitionEnd;
   private final int rangeEnd;
@@ -36,8 +35,8 @@ final class ChunkPlanner {
   private int byteLength = Chunk.FIXED_HEADER_BYTES;
   private int boundaryPageBytes;
 
-  ChunkPlanner(int partitionCount, ChunkRequest request, int partitionEnd) {
-    this.partitionCount = partitionCount;
+  ChunkPlanner(ChunkRequest request, int partitionEnd) {
+
     this.partitionStart = request.range().start();
     this.partitionEnd = partitionEnd;
     this.rangeEnd = request.range().end();
@@ -73,12 +72,11 @@ final class ChunkPlanner {
               run.address() + index.getOffset(index.findEndPage(rangeEnd)));
         }
       }
-      if (partitionStart > 0 || partitionEnd < partitionCount) {
-        boundaryPageBytes +=
-            Math.min(
-                segmentLength,
-                index.getSharedPageBytes(startPage) + index.getSharedPageBytes(fittingEndPage - 1));
-      }
+      boundaryPageBytes +=
+          Math.min(
+              segmentLength,
+              index.getBoundaryPageBytes(startPage, partitionStart, partitionEnd)
+                  + index.getBoundaryPageBytes(fittingEndPage - 1, partitionStart, partitionEnd));
     }
     return fittingEndPage < endPage ? fittingEndPage : COMPLETE;
   }

@@ -114,9 +114,15 @@ public final class PageIndex {
     return hasSeveralPartitions(pageIndex) && !startsAtPartition ? pageIndex + 1 : pageIndex;
   }
 
-  /** Returns the size of a page that has several partitions, or 0 for any other page. */
-  int getSharedPageBytes(int pageIndex) {
-    return hasSeveralPartitions(pageIndex) ? getOffset(pageIndex + 1) - getOffset(pageIndex) : 0;
+  /**
+   * Returns the size of a page that may have a partition outside {@code [start, end)}, or else 0.
+   */
+  int getBoundaryPageBytes(int pageIndex, int start, int end) {
+    int minPartition = pageIndex == 0 ? firstPartition : getLastPartition(pageIndex - 1) + 1;
+    return hasSeveralPartitions(pageIndex)
+            && (minPartition < start || getLastPartition(pageIndex) >= end)
+        ? getOffset(pageIndex + 1) - getOffset(pageIndex)
+        : 0;
   }
 
   private boolean hasSeveralPartitions(int pageIndex) {

@@ -123,7 +123,7 @@ public final class RunSet {
   /** A cursor is the index of a run, in the high word, and of a page of that run. */
   private @Nullable ChunkPlan selectSegments(
       ChunkRequest request, int partitionEnd, boolean allowsPartialChunk) throws IOException {
-    var planner = new ChunkPlanner(partitionCount, request, partitionEnd);
+    var planner = new ChunkPlanner(request, partitionEnd);
     int minPage = (int) request.cursor();
     for (int runIndex = (int) (request.cursor() >>> Integer.SIZE);
         runIndex < runs.size();

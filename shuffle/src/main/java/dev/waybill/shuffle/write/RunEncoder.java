@@ -79,7 +79,11 @@ final class RunEncoder {
     for (int remainingCount = (int) blocks.rowCounts()[blockIndex];
         remainingCount > 0;
         remainingCount -= maxPageRows) {
-      blocks.byteCounts()[blockIndex] += encodePage(1, Math.min(remainingCount, maxPageRows));
+      blocks.byteCounts()[blockIndex] +=
+          encodePage(
+              1,
+              Math.min(remainingCount, maxPageRows),
+              remainingCount > maxPageRows ? blockIndex : blockIndex + 1);
     }
   }
 
@@ -101,7 +105,7 @@ final class RunEncoder {
       pageRowEnds[blockEnd - blockStart] = rowCount;
       blockEnd++;
     }
-    double rowBytes = (double) encodePage(blockEnd - blockStart, rowCount) / rowCount;
+    double rowBytes = (double) encodePage(blockEnd - blockStart, rowCount, blockEnd) / rowCount;
     for (int blockIndex = blockStart; blockIndex < blockEnd; blockIndex++) {
       blocks.byteCounts()[blockIndex] = (long) (rowBytes * (int) rowCounts[blockIndex]) + 1;
     }
@@ -112,13 +116,25 @@ final class RunEncoder {
     return groups.getCount() > 0;
   }
 
-  /** Writes the next {@code rowCount} rows as one page and returns its size. */
-  private int encodePage(int blockCount, int rowCount) {
+  /**
+   * Writes the next {@code rowCount} rows as one page and returns its size. The next page starts in
+   * the block {@code nextBlockIndex}.
+   */
+  private int encodePage(int blockCount, int rowCount, int nextBlockIndex) {
     int pageOffset = output.getSize();
     ShufflePage.startPage(pagePartitions, pageRowEnds, blockCount, output);
     pageEncoder.encodePage(columns, rowOffset, rowCount, blockCount == 1 || isGrouped(), output);
     ShufflePage.finishPage(pageOffset, salt, output);
-    index.addPage((int) pagePartitions[0], (int) pagePartitions[blockCount - 1], output.getSize());
+    int lastPartition = (int) pagePartitions[blockCount - 1];
+    int groupEnd = groups.findEnd(lastPartition);
+    // The index attributes the empty partitions at the end of a group to its last page. Otherwise
+    // they might be in the next page, which the group's reader would receive too.
+    boolean endsGroup =
+        groupEnd != Integer.MAX_VALUE
+            && (nextBlockIndex == blocks.blockCount()
+                || blocks.partitions()[nextBlockIndex] >= groupEnd);
+    index.addPage(
+        (int) pagePartitions[0], endsGroup ? groupEnd - 1 : lastPartition, output.getSize());
     rowOffset += rowCount;
     return output.getSize() - pageOffset;
   }
