@@ -23,7 +23,8 @@ that forks share. `FlightLongCallTest` still sleeps for 125 s, and `WorkerChurnT
 ## The last minute
 
 In a run of 5:15, 24 forks were busy until 200 s after the build. Then only two jobs remained: `FlightLongCallTest`, which had started after 141 s and waits for
-125 s, and the static checks, whose first modules had taken three times their usual time beside the tests. Both now start first.
+125 s, and the static checks, whose first modules had taken three times their usual time beside the tests. Both now start first. On a host that other work also loaded,
+the checks still ended last, so the tests now have a lower priority.
 
 | A batch of one query on two workers | CPU-seconds, two runs |
 |---|---|

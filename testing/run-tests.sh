@@ -18,7 +18,8 @@ start_job() { # NAME COMMAND...
 
 run_tests() { # FORK_COUNT MODULES CLASS_PATTERN
   # The compile phase only lets Maven find the classes of the other modules.
-  "${maven[@]}" -Dquick -T4 --fail-at-end --projects "$2" --also-make -Dmaven.main.skip -Dmaven.resources.skip -Dmdep.skip \
+  # The static checks are one chain of modules, so they have the higher priority.
+  nice -n 5 "${maven[@]}" -Dquick -T4 --fail-at-end --projects "$2" --also-make -Dmaven.main.skip -Dmaven.resources.skip -Dmdep.skip \
     -Dprotobuf.skip "-DforkCount=$1" "-Dtest=$3" "-DtempDir=surefire-$BASHPID" -Dmaven.test.redirectTestOutputToFile compile surefire:test
 }
 

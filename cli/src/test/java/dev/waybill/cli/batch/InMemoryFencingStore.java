@@ -21,7 +21,10 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 
-/** A model of S3. Its clock advances by 1 ms with each write, and is the object's version. */
+/**
+ * A model of S3. Its clock advances by 1 ms with each write, and is the object's version.
+ * Conditional requests are atomic.
+ */
 record InMemoryFencingStore(
     Map<String, Content> objects,
     Set<String> uploadIds,
@@ -108,12 +111,14 @@ record InMemoryFencingStore(
         uploadIds.add(uploadId);
         uploadIdListener.accept(uploadId);
         interceptor.run();
-        if (!uploadIds.remove(uploadId)) {
-          throw createError("The upload does not exist");
+        synchronized (objects) {
+          if (!uploadIds.remove(uploadId)) {
+            throw createError("The upload does not exist");
+          }
+          Content content = createContent(key, buffer.toByteArray());
+          objects.put(key, content);
+          return content.info();
         }
-        Content content = createContent(key, buffer.toByteArray());
-        objects.put(key, content);
-        return content.info();
       }
 
       @Override
@@ -126,7 +131,9 @@ record InMemoryFencingStore(
   @Override
   public void abortUpload(String key, String uploadId) {
     interceptor.run();
-    uploadIds.remove(uploadId);
+    synchronized (objects) {
+      uploadIds.remove(uploadId);
+    }
   }
 
   @Override
@@ -159,11 +166,13 @@ record InMemoryFencingStore(
   @Override
   public void deleteObjectWithin(ObjectInfo object, Instant startTime, Duration validity) {
     interceptor.run();
-    if (clockMillis.get() > startTime.plus(validity).toEpochMilli()) {
-      throw createError("The request has expired");
+    synchronized (objects) {
+      if (clockMillis.get() > startTime.plus(validity).toEpochMilli()) {
+        throw createError("The request has expired");
+      }
+      // Like MinIO, the model ignores the version.
+      objects.remove(object.key());
     }
-    // Like MinIO, the model ignores the version.
-    objects.remove(object.key());
   }
 
   private Optional<Content> findContent(String key) {
@@ -179,8 +188,10 @@ record InMemoryFencingStore(
   }
 
   private Content createContent(String key, byte[] bytes) {
-    return new Content(
-        new ObjectInfo(key, bytes.length, Long.toString(clockMillis.incrementAndGet())), bytes);
+    synchronized (objects) {
+      return new Content(
+          new ObjectInfo(key, bytes.length, Long.toString(clockMillis.incrementAndGet())), bytes);
+    }
   }
 
   private static WaybillException createError(String message) {

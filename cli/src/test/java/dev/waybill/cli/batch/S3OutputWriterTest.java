@@ -87,16 +87,18 @@ class S3OutputWriterTest {
         writeOutput(store, NO_RENEWAL, FIRST_PARTS);
         List<ObjectInfo> expectedObjects = new ArrayList<>();
         remainingCount.set(Integer.MAX_VALUE);
-        Thread clientThread = Thread.currentThread();
         FencingStore pausedStore =
             store.interceptRequests(() -> {
-              if (!Thread.currentThread().equals(clientThread)) {
+              if (Thread.currentThread().getName().equals("output-lease")) {
                 throw new WaybillException(
                     ErrorCode.STORE_UNAVAILABLE, "The renewal thread is paused");
               }
-              if (remainingCount.decrementAndGet() == 0) {
-                writeOutput(store, SHORT_TIMEOUT, parts);
-                expectedObjects.addAll(listOutputs(store));
+              // The client's other threads pause at their next request.
+              synchronized (expectedObjects) {
+                if (remainingCount.decrementAndGet() == 0) {
+                  writeOutput(store, SHORT_TIMEOUT, parts);
+                  expectedObjects.addAll(listOutputs(store));
+                }
               }
             });
 
