@@ -130,14 +130,17 @@ public final class ExternalSorter implements BatchSink, AutoCloseable {
     return openMerger(runs);
   }
 
-  /** Removes all rows. */
+  /** Returns whether the memory stays reserved after {@link #reset}. */
+public boolean keepsReservation() { return reservation.getBytes() <= MAX_REUSED_BYTES; }
+
+/** Removes all rows. */
   public void reset() {
     deleteRuns(runs);
     buffer.reset();
     inputRowCount = 0;
     inputStringBytes = 0;
     maxRowBytes = 0;
-    if (reservation.getBytes() > MAX_REUSED_BYTES) {
+    if (!keepsReservation()) {
       releaseBuffer();
       reservation.close();
     }

@@ -1,5 +1,8 @@
 package dev.waybill.execution.window;
 
+import dev.waybill.function.order.ValueOrder;
+import dev.waybill.function.order.OrderKey;
+import org.jspecify.annotations.Nullable;
 import dev.waybill.common.type.Type;
 import dev.waybill.common.vector.Batch;
 import dev.waybill.common.vector.BatchSink;
@@ -19,10 +22,10 @@ import java.util.List;
 /**
  * Buffers a slice, orders it and appends the results of the calls block by block. In memory it
  * groups partitions by hashing and sorts each one. After a spill it sorts by the partition keys
- * too.
+ * too. If all calls read only adjacent rows, it tries {@link LinkedRows} first.
  */
 final class WindowOperator implements Operator {
-  /** A larger partition table is not reused, because its reservation can end with the slice. */
+  /** A larger partition table is not reused if its reservation ends with the slice. */
   private static final long MAX_REUSED_BYTES = 4 << 20;
 
   private final TaskContext context;
@@ -38,6 +41,9 @@ final class WindowOperator implements Operator {
   private final InMemoryRows inMemoryRows = new InMemoryRows();
   private final WindowBlock block;
   private KeyTable partitions;
+
+/** Null if the calls require sorted rows, or after a slice that was not nearly ordered. */
+private @Nullable LinkedRows linkedRows;
   private int[] batchPartitionIds = new int[0];
   private int[] partitionIds = new int[0];
   private int hashedRowCount;
@@ -60,6 +66,7 @@ final class WindowOperator implements Operator {
     this.output = output;
     sorter = new ExternalSorter(context, order.totalOrder(), Limit.UNLIMITED);
     block = new WindowBlock(types);
+linkedRows = canLinkRows() ? new LinkedRows(order) : null;
     partitions = new KeyTable(keyTypes);
   }
 
@@ -85,10 +92,17 @@ final class WindowOperator implements Operator {
         emitResults(rows);
       }
     } else {
-      sortInMemory();
-      emitResults(inMemoryRows);
-      inMemoryRows.releaseRows();
-      sorter.reset();
+      if (linkedRows != null && linkedRows.tryFinishLinks(sorter)) {
+emitResults(linkedRows);
+linkedRows.reset();
+resetPartitions();
+} else {
+linkedRows = null;
+inMemoryRows.sortPartitions(sorter, partitionIds, partitions.getKeyCount(), order, readsPeerGroups);
+resetPartitions();
+emitResults(inMemoryRows); inMemoryRows.releaseRows();
+}
+sorter.reset();
     }
   }
 
@@ -98,9 +112,13 @@ final class WindowOperator implements Operator {
     sorter.close();
   }
 
-  private long getPartitionBytes() {
-    return partitions.getRetainedBytes() + (long) Integer.BYTES * partitionIds.length;
-  }
+  private boolean canLinkRows() {
+List<OrderKey> keys = order.getPeerKeys();
+return keyIndexes.length > 0 && !keys.isEmpty() && keys.getFirst().valueOrder() == ValueOrder.LONG && !keys.getFirst().isDescending() && !order.removesTies() && evaluators.stream().allMatch(AdjacentValueEvaluator.class::isInstance);
+}
+
+private long getPartitionBytes() {
+    return partitions.getRetainedBytes() + (long) Integer.BYTES * partitionIds.length + (linkedRows == null ? 0 : linkedRows.getRetainedBytes()); }
 
   private void assignPartitionIds(Batch batch) {
     int rowCount = batch.rowCount();
@@ -113,18 +131,18 @@ final class WindowOperator implements Operator {
     partitions.addKeys(batch.selectColumns(keyIndexes).columns(), rowCount, batchPartitionIds);
     System.arraycopy(batchPartitionIds, 0, partitionIds, hashedRowCount, rowCount);
     hashedRowCount += rowCount;
+if (linkedRows != null) { linkedRows.addRows(batch, batchPartitionIds, partitions.getKeyCount()); }
   }
 
   private void releasePartitions() {
     partitions = new KeyTable(keyTypes);
     partitionIds = new int[0];
     hashedRowCount = 0;
+linkedRows = linkedRows == null ? null : new LinkedRows(order);
   }
 
-  private void sortInMemory() {
-    inMemoryRows.sortPartitions(
-        sorter, partitionIds, partitions.getKeyCount(), order, readsPeerGroups);
-    if (getPartitionBytes() > MAX_REUSED_BYTES) {
+  private void resetPartitions() {
+    if (getPartitionBytes() > MAX_REUSED_BYTES && !sorter.keepsReservation()) {
       releasePartitions();
     } else {
       partitions.reset();
