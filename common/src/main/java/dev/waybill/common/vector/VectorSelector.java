@@ -40,20 +40,7 @@ public final class VectorSelector {
         vector.dictionary(), vector.entryCount(), ids, selectNulls(source, rows, 0, count));
   }
 
-  /** Returns the rows {@code [start, start + count)}, valid until the next call. */
-public Vector selectRange(Vector source, int start, int count) {
-if (source instanceof LongVector || source instanceof Int128Vector) {
-builder.reset();
-builder.appendRange(source, start, count);
-return builder.build();
-}
-int[] rows = reserveIndexes(count);
-int[] allRows = Selections.getAllRows();
-for (int index = 0; index < count; index++) { rows[index] = start + allRows[index]; }
-return selectRows(source, rows, 0, count);
-}
-
-/** Returns the NULL flags of the same rows as {@link #selectRows}, or null if none is set. */
+  /** Returns the NULL flags of the same rows as {@link #selectRows}, or null if none is set. */
   public boolean @Nullable [] selectNulls(Vector source, int[] indexes, int offset, int count) {
     boolean[] sourceNulls = source.nulls();
     if (sourceNulls == null) {
@@ -71,9 +58,10 @@ return selectRows(source, rows, 0, count);
     if (offset == 0) {
       return indexes;
     }
-    System.arraycopy(indexes, offset, reserveIndexes(count), 0, count); return shiftedIndexes; }
-
-private int[] reserveIndexes(int count) {
-if (shiftedIndexes.length < count) { shiftedIndexes = new int[VectorBuilder.growLength(shiftedIndexes.length, count)]; } return shiftedIndexes;
+    if (shiftedIndexes.length < count) {
+      shiftedIndexes = new int[VectorBuilder.growLength(shiftedIndexes.length, count)];
+    }
+    System.arraycopy(indexes, offset, shiftedIndexes, 0, count);
+    return shiftedIndexes;
   }
 }

@@ -80,21 +80,7 @@ public final class RowSorter {
         ties);
   }
 
-  /**
- * Starts a sort of at most {@code maxRowCount} of a batch's rows. The caller writes them to the returned array, and passes consecutive ranges of it to {@link #addTiedRange}.
- */
-public int[] startPartialSort(int maxRowCount) {
-resetState(maxRowCount);
-rowCount = 0;
-return getSortedRows();
-}
-
-public void addTiedRange(int start, int end) {
-ties.addRange(start, end);
-rowCount = end;
-}
-
-/** Sets {@code isStart[i]} to whether sorted row {@code i} of a grouped sort starts its group. */
+  /** Sets {@code isStart[i]} to whether sorted row {@code i} of a grouped sort starts its group. */
   public void markGroupStarts(boolean[] isStart) {
     grouper.markGroupStarts(isStart, rowCount);
   }

@@ -16,7 +16,6 @@ final class AdjacentValueEvaluator implements WindowEvaluator {
   private final DefaultValues defaultValues;
   private final NullCombiner nullCombiner = new NullCombiner();
   private long[] sourceRows = new long[0];
-private boolean[] lacksNeighbor = new boolean[0];
 
   /** Creates {@code lag} if {@code direction} is -1, and {@code lead} if it is 1. */
   AdjacentValueEvaluator(Window node, WindowCall call, int direction) {
@@ -41,22 +40,13 @@ private boolean[] lacksNeighbor = new boolean[0];
   public Vector evaluateBlock(WindowBlock block) {
     int rowCount = block.getRowCount();
     sourceRows = block.reserveArray(sourceRows);
-    boolean[] lacksSource = findSourceRows(block);
+    SortedRows.fillRowIndexes(sourceRows, block.getStartRow() + direction, rowCount);
+    int outerRow = direction < 0 ? 0 : rowCount - 1;
+    sourceRows[outerRow] = Math.clamp(sourceRows[outerRow], 0, block.getRows().getRowCount() - 1);
     Vector values = valueOperand.readRows(block.getRows(), sourceRows, rowCount);
-    
+    Segments partitions = block.getPartitions();
+    boolean[] lacksSource = direction < 0 ? partitions.getStartFlags() : partitions.getEndFlags();
     return defaultValues.applyDefaults(
         block, nullCombiner.addNulls(values, lacksSource, rowCount), lacksSource);
   }
-
-/** Fills {@link #sourceRows}, and returns the flags of the rows that have no source. */
-private boolean[] findSourceRows(WindowBlock block) {
-int rowCount = block.getRowCount();
-if (block.getRows() instanceof LinkedRows linked) {
-if (lacksNeighbor.length < rowCount) { lacksNeighbor = new boolean[sourceRows.length]; }
-linked.readNeighbors(block.getIndex(), direction, sourceRows, lacksNeighbor);
-return lacksNeighbor;
-}
-SortedRows.fillRowIndexes(sourceRows, block.getStartRow() + direction, rowCount); int outerRow = direction < 0 ? 0 : rowCount - 1; sourceRows[outerRow] = Math.clamp(sourceRows[outerRow], 0, block.getRows().getRowCount() - 1);
-Segments partitions = block.getPartitions(); return direction < 0 ? partitions.getStartFlags() : partitions.getEndFlags();
-}
 }

@@ -5,7 +5,7 @@ import dev.waybill.common.vector.Vector;
 import dev.waybill.common.vector.VectorSelector;
 import dev.waybill.function.order.OrderKey;
 
-/** Random access to the rows of whole partitions, in blocks of one batch each. They are in window order, except for {@link LinkedRows}. */
+/** Random access to the rows of whole partitions in window order, in blocks of one batch each. */
 interface SortedRows {
   int MAX_BLOCK_SIZE = Batch.MAX_ROW_COUNT;
 

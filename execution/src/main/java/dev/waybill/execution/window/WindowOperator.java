@@ -1,8 +1,5 @@
 package dev.waybill.execution.window;
 
-import dev.waybill.function.order.ValueOrder;
-import dev.waybill.function.order.OrderKey;
-import org.jspecify.annotations.Nullable;
 import dev.waybill.common.type.Type;
 import dev.waybill.common.vector.Batch;
 import dev.waybill.common.vector.BatchSink;
@@ -22,7 +19,7 @@ import java.util.List;
 /**
  * Buffers a slice, orders it and appends the results of the calls block by block. In memory it
  * groups partitions by hashing and sorts each one. After a spill it sorts by the partition keys
- * too. If all calls read only adjacent rows, it tries {@link LinkedRows} first.
+ * too.
  */
 final class WindowOperator implements Operator {
   /** A larger partition table is not reused if its reservation ends with the slice. */
@@ -41,9 +38,6 @@ final class WindowOperator implements Operator {
   private final InMemoryRows inMemoryRows = new InMemoryRows();
   private final WindowBlock block;
   private KeyTable partitions;
-
-/** Null if the calls require sorted rows, or after a slice that was not nearly ordered. */
-private @Nullable LinkedRows linkedRows;
   private int[] batchPartitionIds = new int[0];
   private int[] partitionIds = new int[0];
   private int hashedRowCount;
@@ -66,7 +60,6 @@ private @Nullable LinkedRows linkedRows;
     this.output = output;
     sorter = new ExternalSorter(context, order.totalOrder(), Limit.UNLIMITED);
     block = new WindowBlock(types);
-linkedRows = canLinkRows() ? new LinkedRows(order) : null;
     partitions = new KeyTable(keyTypes);
   }
 
@@ -92,17 +85,10 @@ linkedRows = canLinkRows() ? new LinkedRows(order) : null;
         emitResults(rows);
       }
     } else {
-      if (linkedRows != null && linkedRows.tryFinishLinks(sorter)) {
-emitResults(linkedRows);
-linkedRows.reset();
-resetPartitions();
-} else {
-linkedRows = null;
-inMemoryRows.sortPartitions(sorter, partitionIds, partitions.getKeyCount(), order, readsPeerGroups);
-resetPartitions();
-emitResults(inMemoryRows); inMemoryRows.releaseRows();
-}
-sorter.reset();
+      sortInMemory();
+      emitResults(inMemoryRows);
+      inMemoryRows.releaseRows();
+      sorter.reset();
     }
   }
 
@@ -112,13 +98,9 @@ sorter.reset();
     sorter.close();
   }
 
-  private boolean canLinkRows() {
-List<OrderKey> keys = order.getPeerKeys();
-return keyIndexes.length > 0 && !keys.isEmpty() && keys.getFirst().valueOrder() == ValueOrder.LONG && !keys.getFirst().isDescending() && !order.removesTies() && evaluators.stream().allMatch(AdjacentValueEvaluator.class::isInstance);
-}
-
-private long getPartitionBytes() {
-    return partitions.getRetainedBytes() + (long) Integer.BYTES * partitionIds.length + (linkedRows == null ? 0 : linkedRows.getRetainedBytes()); }
+  private long getPartitionBytes() {
+    return partitions.getRetainedBytes() + (long) Integer.BYTES * partitionIds.length;
+  }
 
   private void assignPartitionIds(Batch batch) {
     int rowCount = batch.rowCount();
@@ -131,17 +113,17 @@ private long getPartitionBytes() {
     partitions.addKeys(batch.selectColumns(keyIndexes).columns(), rowCount, batchPartitionIds);
     System.arraycopy(batchPartitionIds, 0, partitionIds, hashedRowCount, rowCount);
     hashedRowCount += rowCount;
-if (linkedRows != null) { linkedRows.addRows(batch, batchPartitionIds, partitions.getKeyCount()); }
   }
 
   private void releasePartitions() {
     partitions = new KeyTable(keyTypes);
     partitionIds = new int[0];
     hashedRowCount = 0;
-linkedRows = linkedRows == null ? null : new LinkedRows(order);
   }
 
-  private void resetPartitions() {
+  private void sortInMemory() {
+    inMemoryRows.sortPartitions(
+        sorter, partitionIds, partitions.getKeyCount(), order, readsPeerGroups);
     if (getPartitionBytes() > MAX_REUSED_BYTES && !sorter.keepsReservation()) {
       releasePartitions();
     } else {
