@@ -23,10 +23,7 @@ public final class ColumnSketches {
   }
 
   public void addHashes(int columnIndex, long[] hashes, int count) {
-    DistinctSketch sketch = getSketch(columnIndex);
-    for (int index = 0; index < count; index++) {
-      sketch.addHash(hashes[index]);
-    }
+    getSketch(columnIndex).addHashes(hashes, count);
   }
 
   public void addEncoded(byte[] bytes) {

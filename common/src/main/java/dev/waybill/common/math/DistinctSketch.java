@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 public final class DistinctSketch {
   private static final int REGISTERS_PER_HASH = 32;
   private static final int OVERHEAD_BYTES = 40;
+private static final int RECENT_HASH_BITS = 8;
 
   private final int registerCount;
 
@@ -49,7 +50,21 @@ public final class DistinctSketch {
     hashCount++;
   }
 
-  /** Returns the registers, or the hashes, which always occupy fewer bytes. */
+  /** Equals {@link #addHash} for each of the first {@code count} hashes. */
+public void addHashes(long[] newHashes, int count) {
+int index = 0;
+// A binary search per row would mispredict its branches. No hash equals its initial slot's value.
+long[] recentHashes = new long[registers == null ? 1 << RECENT_HASH_BITS : 1];
+recentHashes[0] = -1;
+for (; index < count && registers == null; index++) {
+long hash = newHashes[index];
+int slot = (int) (hash >>> -RECENT_HASH_BITS);
+if (recentHashes[slot] != hash) { recentHashes[slot] = hash; addHash(hash); }
+}
+if (registers != null) { updateRegisters(registers, newHashes, index, count); }
+}
+
+/** Returns the registers, or the hashes, which always occupy fewer bytes. */
   public byte[] toBytes() {
     if (registers != null) {
       return registers;
@@ -100,9 +115,13 @@ public final class DistinctSketch {
     return registers;
   }
 
-  private void updateRegister(byte[] registers, long hash) {
+  private void updateRegisters(byte[] target, long[] newHashes, int start, int end) {
+for (int index = start; index < end; index++) { updateRegister(target, newHashes[index]); }
+}
+
+private void updateRegister(byte[] registers, long hash) {
     int index = (int) hash & (registerCount - 1);
     int rank = Long.numberOfLeadingZeros(hash | (registerCount - 1)) + 1;
-    registers[index] = (byte) Math.max(registers[index], rank);
+    if (rank > registers[index]) { registers[index] = (byte) rank; }
   }
 }

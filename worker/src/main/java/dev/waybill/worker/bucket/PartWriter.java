@@ -109,8 +109,11 @@ final class PartWriter {
       maximum = Long.MIN_VALUE;
       return false;
     }
-    minimum = Math.min(minimum, OrderStatistics.findMinimum(longs.values(), 0, rowCount));
-    maximum = Math.max(maximum, OrderStatistics.findMaximum(longs.values(), 0, rowCount));
+    long[] values = longs.values();
+long low = minimum;
+long high = maximum;
+for (int row = 0; row < rowCount; row++) { low = Math.min(low, values[row]); high = Math.max(high, values[row]); }
+minimum = low; maximum = high;
     return true;
   }
 
