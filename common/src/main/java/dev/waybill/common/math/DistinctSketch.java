@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 public final class DistinctSketch {
   private static final int REGISTERS_PER_HASH = 32;
   private static final int OVERHEAD_BYTES = 40;
-private static final int RECENT_HASH_BITS = 8;
+  private static final int RECENT_HASH_BITS = 8;
 
   private final int registerCount;
 
@@ -51,20 +51,26 @@ private static final int RECENT_HASH_BITS = 8;
   }
 
   /** Equals {@link #addHash} for each of the first {@code count} hashes. */
-public void addHashes(long[] newHashes, int count) {
-int index = 0;
-// A binary search per row would mispredict its branches. No hash equals its initial slot's value.
-long[] recentHashes = new long[registers == null ? 1 << RECENT_HASH_BITS : 1];
-recentHashes[0] = -1;
-for (; index < count && registers == null; index++) {
-long hash = newHashes[index];
-int slot = (int) (hash >>> -RECENT_HASH_BITS);
-if (recentHashes[slot] != hash) { recentHashes[slot] = hash; addHash(hash); }
-}
-if (registers != null) { updateRegisters(registers, newHashes, index, count); }
-}
+  public void addHashes(long[] newHashes, int count) {
+    int index = 0;
+    // A binary search per row would mispredict its branches. No hash equals its initial slot's
+    // value.
+    long[] recentHashes = new long[registers == null ? 1 << RECENT_HASH_BITS : 1];
+    recentHashes[0] = -1;
+    for (; index < count && registers == null; index++) {
+      long hash = newHashes[index];
+      int slot = (int) (hash >>> -RECENT_HASH_BITS);
+      if (recentHashes[slot] != hash) {
+        recentHashes[slot] = hash;
+        addHash(hash);
+      }
+    }
+    if (registers != null) {
+      updateRegisters(registers, newHashes, index, count);
+    }
+  }
 
-/** Returns the registers, or the hashes, which always occupy fewer bytes. */
+  /** Returns the registers, or the hashes, which always occupy fewer bytes. */
   public byte[] toBytes() {
     if (registers != null) {
       return registers;
@@ -116,12 +122,16 @@ if (registers != null) { updateRegisters(registers, newHashes, index, count); }
   }
 
   private void updateRegisters(byte[] target, long[] newHashes, int start, int end) {
-for (int index = start; index < end; index++) { updateRegister(target, newHashes[index]); }
-}
+    for (int index = start; index < end; index++) {
+      updateRegister(target, newHashes[index]);
+    }
+  }
 
-private void updateRegister(byte[] registers, long hash) {
+  private void updateRegister(byte[] registers, long hash) {
     int index = (int) hash & (registerCount - 1);
     int rank = Long.numberOfLeadingZeros(hash | (registerCount - 1)) + 1;
-    if (rank > registers[index]) { registers[index] = (byte) rank; }
+    if (rank > registers[index]) {
+      registers[index] = (byte) rank;
+    }
   }
 }

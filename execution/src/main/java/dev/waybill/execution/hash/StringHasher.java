@@ -52,13 +52,21 @@ final class StringHasher {
   }
 
   private static long hashShortString(byte[] data, int start, int length) {
-    if (length < Long.BYTES) { return length + hashWord(LittleEndian.readPartialWord(data, start, length), 0); }
-long hash = length + hashWord(LittleEndian.getLong(data, start), 0);
-// The words have constant indexes, because a loop's setup would cost more than hashing them.
-long tail = LittleEndian.getLong(data, start + length - Long.BYTES) >>> (-length * Byte.SIZE);
-if (length <= 2 * Long.BYTES) { return length == Long.BYTES ? hash : hash + hashWord(tail, 1); }
-hash += hashWord(LittleEndian.getLong(data, start + Long.BYTES), 1);
-return length <= 3 * Long.BYTES ? hash + hashWord(tail, 2) : hash + hashWord(LittleEndian.getLong(data, start + 2 * Long.BYTES), 2) + hashWord(tail, 3);
+    if (length < Long.BYTES) {
+      return length + hashWord(LittleEndian.readPartialWord(data, start, length), 0);
+    }
+    long hash = length + hashWord(LittleEndian.getLong(data, start), 0);
+    // The words have constant indexes, because a loop's setup would cost more than hashing them.
+    long tail = LittleEndian.getLong(data, start + length - Long.BYTES) >>> (-length * Byte.SIZE);
+    if (length <= 2 * Long.BYTES) {
+      return length == Long.BYTES ? hash : hash + hashWord(tail, 1);
+    }
+    hash += hashWord(LittleEndian.getLong(data, start + Long.BYTES), 1);
+    return length <= 3 * Long.BYTES
+        ? hash + hashWord(tail, 2)
+        : hash
+            + hashWord(LittleEndian.getLong(data, start + 2 * Long.BYTES), 2)
+            + hashWord(tail, 3);
   }
 
   /** Returns 0 for the word 0. */

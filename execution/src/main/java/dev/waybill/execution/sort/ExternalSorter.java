@@ -131,9 +131,11 @@ public final class ExternalSorter implements BatchSink, AutoCloseable {
   }
 
   /** Returns whether the memory stays reserved after {@link #reset}. */
-public boolean keepsReservation() { return reservation.getBytes() <= MAX_REUSED_BYTES; }
+  public boolean keepsReservation() {
+    return reservation.getBytes() <= MAX_REUSED_BYTES;
+  }
 
-/** Removes all rows. */
+  /** Removes all rows. */
   public void reset() {
     deleteRuns(runs);
     buffer.reset();

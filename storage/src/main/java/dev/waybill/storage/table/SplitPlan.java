@@ -22,11 +22,13 @@ public final class SplitPlan {
 
   private static final int MAX_FILES_PER_TASK = 1024;
 
-/** A smaller file is rarely divisible, because it has one row group. */
-private static final long MIN_CUT_FILE_BYTES = 8 << 20;
+  /** A smaller file is rarely divisible, because it has one row group. */
+  private static final long MIN_CUT_FILE_BYTES = 8 << 20;
 
-/** A task that deviates from its target by the target divided by this is not worth another split. */
-private static final int MAX_DEVIATION_DIVISOR = 64;
+  /**
+   * A task that deviates from its target by the target divided by this is not worth another split.
+   */
+  private static final int MAX_DEVIATION_DIVISOR = 64;
 
   /** A larger file is divided between caches, so that a scan of few files loads them evenly. */
   private static final long MAX_PLACED_RANGE_BYTES = 32 << 20;
@@ -207,11 +209,13 @@ private static final int MAX_DEVIATION_DIVISOR = 64;
     }
 
     void addRange(int rangeIndex, long rangeBytes) {
-      if (placement == null && grouping == Grouping.BY_SIZE && rangeBytes > Math.max(targetBytes / MAX_DEVIATION_DIVISOR, MIN_CUT_FILE_BYTES)) {
-addLargeFile(rangeIndex, rangeBytes);
-return;
-}
-long splitCount = Math.ceilDiv(rangeBytes, targetBytes);
+      if (placement == null
+          && grouping == Grouping.BY_SIZE
+          && rangeBytes > Math.max(targetBytes / MAX_DEVIATION_DIVISOR, MIN_CUT_FILE_BYTES)) {
+        addLargeFile(rangeIndex, rangeBytes);
+        return;
+      }
+      long splitCount = Math.ceilDiv(rangeBytes, targetBytes);
       endsTask |= taskFileCount > 0 && Arrays.binarySearch(ownerStarts, rangeIndex) >= 0;
       for (long splitIndex = 0; splitIndex < splitCount; splitIndex++) {
         long splitBytes = rangeBytes / splitCount;
@@ -224,22 +228,27 @@ long splitCount = Math.ceilDiv(rangeBytes, targetBytes);
       endsTask = taskFileCount == (grouping == Grouping.NONE ? 1 : MAX_FILES_PER_TASK);
     }
 
-/** Fills each task to its target, so that the task count does not depend on the file sizes. */
-private void addLargeFile(int fileIndex, long fileBytes) {
-long toleranceBytes = targetBytes / MAX_DEVIATION_DIVISOR;
-for (long offset = 0; offset < fileBytes; ) {
-if (endsTask || taskBytes >= targetBytes - toleranceBytes) { startTask(fileIndex, offset); }
-long remainingBytes = fileBytes - offset;
-long freeBytes = targetBytes - taskBytes;
-long splitBytes = remainingBytes <= freeBytes + toleranceBytes ? remainingBytes : freeBytes;
-offset += splitBytes;
-taskBytes += splitBytes;
-endsTask = ++taskFileCount == MAX_FILES_PER_TASK;
-}
-}
+    /** Fills each task to its target, so that the task count does not depend on the file sizes. */
+    private void addLargeFile(int fileIndex, long fileBytes) {
+      long toleranceBytes = targetBytes / MAX_DEVIATION_DIVISOR;
+      for (long offset = 0; offset < fileBytes; ) {
+        if (endsTask || taskBytes >= targetBytes - toleranceBytes) {
+          startTask(fileIndex, offset);
+        }
+        long remainingBytes = fileBytes - offset;
+        long freeBytes = targetBytes - taskBytes;
+        long splitBytes = remainingBytes <= freeBytes + toleranceBytes ? remainingBytes : freeBytes;
+        offset += splitBytes;
+        taskBytes += splitBytes;
+        endsTask = ++taskFileCount == MAX_FILES_PER_TASK;
+      }
+    }
 
-private void startTask(int rangeIndex, long offset) {
-indexes.add(rangeIndex); offsets.add(offset); taskBytes = 0; taskFileCount = 0;
-}
+    private void startTask(int rangeIndex, long offset) {
+      indexes.add(rangeIndex);
+      offsets.add(offset);
+      taskBytes = 0;
+      taskFileCount = 0;
+    }
   }
 }

@@ -53,17 +53,25 @@ class SplitPlanTest {
   }
 
   @Test
-void cutsFilesThatAreSlightlySmallerThanATask() {
-long fileBytes = 200 << 20;
-List<DataFile> files = IntStream.range(0, 100).mapToObj(index -> new DataFile("%04d.parquet".formatted(index), fileBytes, "1", 1000)).toList();
-var selected = new BitSet();
-selected.set(0, files.size());
-var selection = new FileSelection(TableSnapshot.of("t", "/t", new TableSchema(List.of(), 0, Map.of(), Map.of()), FileList.of(files)), new TreeMap<>(Map.of(0, selected)));
+  void cutsFilesThatAreSlightlySmallerThanATask() {
+    long fileBytes = 200 << 20;
+    List<DataFile> files =
+        IntStream.range(0, 100)
+            .mapToObj(index -> new DataFile("%04d.parquet".formatted(index), fileBytes, "1", 1000))
+            .toList();
+    var selected = new BitSet();
+    selected.set(0, files.size());
+    var selection =
+        new FileSelection(
+            TableSnapshot.of(
+                "t", "/t", new TableSchema(List.of(), 0, Map.of(), Map.of()), FileList.of(files)),
+            new TreeMap<>(Map.of(0, selected)));
 
-assertThat(new SplitPlan(selection, Math.ceilDiv(100 * fileBytes, 96), true).getTaskCount()).isEqualTo(96);
-}
+    assertThat(new SplitPlan(selection, Math.ceilDiv(100 * fileBytes, 96), true).getTaskCount())
+        .isEqualTo(96);
+  }
 
-@Test
+  @Test
   void movesOnlyTheFilesOfALostCache() {
     Map<Integer, Long> before = findOwners(createPlan(0, FILE_COUNT, Grouping.BY_SIZE, 5));
     Map<Integer, Long> after = findOwners(createPlan(20, FILE_COUNT, Grouping.BY_SIZE, 4));

@@ -17,7 +17,6 @@ import dev.waybill.common.vector.Vector;
 import dev.waybill.common.vector.VectorSelector;
 import dev.waybill.execution.hash.AdaptiveColumnBuilder;
 import dev.waybill.execution.hash.RowHasher;
-import dev.waybill.execution.sort.OrderStatistics;
 import dev.waybill.plan.bucket.BucketLayout;
 import dev.waybill.storage.cache.EntryWriter;
 import java.util.Arrays;
@@ -110,10 +109,14 @@ final class PartWriter {
       return false;
     }
     long[] values = longs.values();
-long low = minimum;
-long high = maximum;
-for (int row = 0; row < rowCount; row++) { low = Math.min(low, values[row]); high = Math.max(high, values[row]); }
-minimum = low; maximum = high;
+    long low = minimum;
+    long high = maximum;
+    for (int row = 0; row < rowCount; row++) {
+      low = Math.min(low, values[row]);
+      high = Math.max(high, values[row]);
+    }
+    minimum = low;
+    maximum = high;
     return true;
   }
 
