@@ -30,7 +30,7 @@ projections, filters, aggregates and limits above it; otherwise it costs a shuff
 Decorrelation copies its outer input before all of that, so it refuses one that calls Python.
 
 A function over groups receives `collect_list` of a struct, and `cogroup` is a union of both sides. So there is one operator, and no
-sort. A window would send its whole frame for each row, and is refused.
+sort. A window sends the frame of each row. If that is the partition, only its first row does, and a second window distributes the result.
 
 ## Isolation
 

@@ -197,6 +197,21 @@ class RelationTest(SessionTestCase):
             collect_rows(events),
         )
 
+    def test_aggregates_windows(self):
+        @F.pandas_udf("bigint")
+        def sum_weights(weights: pandas.Series) -> int:
+            return weights.sum()
+
+        _, events = self.create_events()
+        partition = Window.partitionBy("key")
+        preceding = partition.orderBy("weight").rowsBetween(-2, 0)
+
+        for rows, window in [(events, partition), (events.where("length(key) = 4"), preceding)]:
+            self.assertEqual(
+                collect_rows(rows.select("*", sum_weights("weight").over(window) + 1)),
+                collect_rows(rows.select("*", F.sum("weight").over(window) + 1)),
+            )
+
     def test_maps_the_groups_of_two_inputs(self):
         def count_rows(key, left, right):
             return pandas.DataFrame([(key[0], len(left), right.other.sum())])
@@ -356,9 +371,7 @@ class EvaluationTest(SessionTestCase):
     def test_refuses_other_uses_by_name(self):
         identity = F.udf(lambda value: value, "bigint")
         frame, other = self.spark.range(3), self.spark.range(3).toDF("other")
-        mean = F.pandas_udf(lambda values: values.mean(), "double", F.PandasUDFType.GROUPED_AGG)
         frames = {
-            "over a window": frame.select(mean("id").over(Window.partitionBy("id"))),
             "a lambda": frame.select(F.transform(F.array("id"), lambda item: identity(item))),
             "not its direct input": frame.repartition("id")
             .select("id")
@@ -366,7 +379,9 @@ class EvaluationTest(SessionTestCase):
             "LEFT join": frame.join(other, identity(frame.id + other.other) == 2, "left"),
         }
         self.spark.udf.register("identity", identity)
-        self.assertRaisesRegex(PySparkException, "permanent view", self.spark.sql, "CREATE VIEW v AS SELECT identity(1)")
+        self.assertRaisesRegex(
+            PySparkException, "permanent view", self.spark.sql, "CREATE VIEW v AS SELECT identity(1)"
+        )
         for feature, refused in frames.items():
             self.assertRaisesRegex(UnsupportedOperationException, feature, refused.collect)
 

@@ -37,6 +37,9 @@ final class Projection {
           "MISSING_GROUP_BY",
           "The aggregate in %s requires groupBy(), agg() or select()".formatted(term.label()));
     }
+    for (QueryBlock.Item precomputed : translation.takePrecomputedItems()) {
+      block = translation.createBlock(QueryBlock.Kind.PROJECTION, block).addItem(precomputed);
+    }
     List<Attribute> outputs =
         item.createAttributes(
             translation, translation.createScope(createFrame(input.attributes())));

@@ -31,6 +31,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -94,9 +95,29 @@ public record PythonTranslator(Translation translation) {
         isAggregate(function)
             ? expressions.addAggregate(inner -> translateCall(inner, function, arguments))
             : Optional.empty();
-    if (added.isPresent()) {
-      return added.get();
+    return added.orElseGet(() -> {
+      Term call = composeCall(expressions, function, arguments, UnaryOperator.identity());
+      return isAggregate(function) ? call.withTrait(Term.Trait.AGGREGATE, true) : call;
+    });
+  }
+
+  /** {@code listWrapper} adds the window to the SQL that collects the rows. */
+  Term translateWindowCall(
+      ExpressionTranslator expressions,
+      CommonInlineUserDefinedFunction function,
+      UnaryOperator<String> listWrapper) {
+    if (!isAggregate(function)) {
+      throw Refusals.createInvalid(
+          "UNSUPPORTED_EXPR_FOR_WINDOW", function.getFunctionName() + " is not an aggregate");
     }
+    return composeCall(expressions, function, function.getArgumentsList(), listWrapper);
+  }
+
+  private Term composeCall(
+      ExpressionTranslator expressions,
+      CommonInlineUserDefinedFunction function,
+      List<Expression> arguments,
+      UnaryOperator<String> listWrapper) {
     List<Term> values = new ArrayList<>();
     List<String> keywords = new ArrayList<>();
     for (Expression argument : arguments) {
@@ -112,13 +133,9 @@ public record PythonTranslator(Translation translation) {
       }
     }
     return Term.compose(
-            formatCall(function, Lists.map(values, Term::sql), keywords),
-            function.getFunctionName() + "(" + Term.joinLabels(values) + ")",
-            values)
-        .withTrait(
-            Term.Trait.AGGREGATE,
-            isAggregate(function)
-                || values.stream().anyMatch(value -> value.has(Term.Trait.AGGREGATE)));
+        formatCall(function, Lists.map(values, Term::sql), keywords, listWrapper),
+        function.getFunctionName() + "(" + Term.joinLabels(values) + ")",
+        values);
   }
 
   /**
@@ -144,7 +161,8 @@ public record PythonTranslator(Translation translation) {
               Lists.map(
                   arguments,
                   argument ->
-                      argument.label() == null ? "" : Syntax.getIdentifier(argument.label())));
+                      argument.label() == null ? "" : Syntax.getIdentifier(argument.label())),
+              UnaryOperator.identity());
         });
   }
 
@@ -324,7 +342,10 @@ public record PythonTranslator(Translation translation) {
   }
 
   private String formatCall(
-      CommonInlineUserDefinedFunction function, List<String> values, List<String> keywords) {
+      CommonInlineUserDefinedFunction function,
+      List<String> values,
+      List<String> keywords,
+      UnaryOperator<String> listWrapper) {
     if (isAggregate(function)) {
       return formatSql(
           PythonCallBinder.ROW_WISE_NAME,
@@ -336,7 +357,7 @@ public record PythonTranslator(Translation translation) {
               0,
               "column_names",
               List.of(listFieldNames(values))),
-          List.of("collect_list(" + formatRow(values) + ")"));
+          List.of(listWrapper.apply("collect_list(" + formatRow(values) + ")")));
     } else if (!SCALAR_TYPES.contains(getCode(function).getEvalType())) {
       throw Refusals.createUnsupported(
           "In an expression, the Python function %s of evaluation type %d"

@@ -12,6 +12,7 @@ import dev.waybill.connect.session.StatementRunner;
 import dev.waybill.sql.frontend.parser.SqlException;
 import dev.waybill.sql.frontend.parser.SqlLimits;
 import dev.waybill.sql.rewrite.Lists;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -46,6 +47,7 @@ public final class Translation {
   private final Map<Long, Relation> referencedPlans = new HashMap<>();
   private final SequencedMap<String, Term> arraysByVariable = new LinkedHashMap<>();
   private final Set<String> definitionIds = new HashSet<>();
+  private final List<QueryBlock.Item> precomputedItems = new ArrayList<>();
   private final ViewResolver views;
   private final CacheTranslator caches;
   private final FrameSorter sorter = new FrameSorter(this);
@@ -188,6 +190,19 @@ public final class Translation {
     } finally {
       windowDepth--;
     }
+  }
+
+  /** Returns the column of {@code term}, which a projection computes before its next item. */
+  Term precomputeTerm(Term term) {
+    Attribute result = createAttribute(term.name());
+    precomputedItems.add(QueryBlock.Item.of(term, result.column()));
+    return Term.ofAttribute(result);
+  }
+
+  List<QueryBlock.Item> takePrecomputedItems() {
+    List<QueryBlock.Item> items = List.copyOf(precomputedItems);
+    precomputedItems.clear();
+    return items;
   }
 
   boolean callsPython() {

@@ -8,26 +8,13 @@ import dev.waybill.sql.rewrite.Lists;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.apache.spark.connect.proto.CommonInlineUserDefinedFunction;
 import org.apache.spark.connect.proto.Expression;
 
 /** Translates {@code function.over(window)}. */
 record WindowTranslator(ExpressionTranslator expressions) {
   Term translateWindow(Expression.Window window) {
-    if (window.getWindowFunction().hasCommonInlineUserDefinedFunction()) {
-      throw Refusals.createUnsupported("A Python function over a window");
-    }
     Expression.UnresolvedFunction call = window.getWindowFunction().getUnresolvedFunction();
-    Term function =
-        window.getWindowFunction().hasUnresolvedFunction()
-            ? new CallTranslator(
-                    expressions,
-                    call.getFunctionName(),
-                    call.getArgumentsList(),
-                    call.getIsDistinct())
-                .translateFunction()
-            : expressions
-                .translateTerm(window.getWindowFunction())
-                .withTrait(Term.Trait.AGGREGATE, false);
     List<Term> partition = expressions.translateTerms(window.getPartitionSpecList());
     List<Term> order = Lists.map(window.getOrderSpecList(), expressions::translateSortKey);
     expressions
@@ -43,12 +30,73 @@ record WindowTranslator(ExpressionTranslator expressions) {
         window.hasFrameSpec()
             ? formatFrame(window.getFrameSpec(), true)
             : formatDefaultFrame(call, !order.isEmpty());
+    String over = formatOver(Term.joinSql(partition), Term.joinSql(order), frame);
+    Term function;
+    String sql;
+    if (window.getWindowFunction().hasCommonInlineUserDefinedFunction()) {
+      function =
+          translatePythonCall(
+              window.getWindowFunction().getCommonInlineUserDefinedFunction(),
+              over,
+              partition,
+              order,
+              frameLabel.endsWith("UNBOUNDED PRECEDING AND UNBOUNDED FOLLOWING"));
+      sql = function.sql();
+    } else {
+      function =
+          window.getWindowFunction().hasUnresolvedFunction()
+              ? new CallTranslator(
+                      expressions,
+                      call.getFunctionName(),
+                      call.getArgumentsList(),
+                      call.getIsDistinct())
+                  .translateFunction()
+              : expressions
+                  .translateTerm(window.getWindowFunction())
+                  .withTrait(Term.Trait.AGGREGATE, false);
+      sql = function.sql() + over;
+    }
     return Term.compose(
-            function.sql() + formatOver(Term.joinSql(partition), Term.joinSql(order), frame),
+            sql,
             function.label()
                 + formatOver(Term.joinLabels(partition), Term.joinLabels(order), frameLabel),
             Stream.of(List.of(function), partition, order).flatMap(List::stream).toList())
         .withTrait(Term.Trait.NOT_NULL, function.has(Term.Trait.NOT_NULL));
+  }
+
+  /**
+   * If the frame is the partition, only its first row calls Python. The others read that result.
+   */
+  private Term translatePythonCall(
+      CommonInlineUserDefinedFunction function,
+      String over,
+      List<Term> partition,
+      List<Term> order,
+      boolean coversPartition) {
+    String keys = Term.joinSql(partition);
+    String condition =
+        coversPartition ? "row_number()" + formatOver(keys, "0", "") + " = 1" : "true";
+    Term call =
+        new PythonTranslator(expressions.translation())
+            .translateWindowCall(
+                expressions,
+                function,
+                list -> "IF(%s, %s%s, NULL)".formatted(condition, list, over));
+    if (!coversPartition) {
+      return call;
+    }
+    Term result =
+        expressions
+            .translation()
+            .precomputeTerm(
+                Term.compose(
+                    call.sql(),
+                    call.label(),
+                    Stream.of(List.of(call), partition, order).flatMap(List::stream).toList()));
+    return Term.compose(
+        "first(" + result.sql() + ", true)" + formatOver(keys, "", ""),
+        call.label(),
+        List.of(result));
   }
 
   private static String formatOver(String partition, String order, String frame) {

@@ -14,6 +14,7 @@ from pathlib import Path
 from typing import Any
 
 import pyarrow as pa
+import pyarrow.compute
 import pyspark
 from pyspark import TaskContext, worker
 from pyspark.sql.conversion import ArrowTableToRowsConversion
@@ -257,13 +258,20 @@ class Call:
             )
 
     def read_groups(self) -> Iterator[list[pa.StructArray]]:
-        """A group arrives as one list of structs per input. Only an aggregate is called without rows."""
+        """A group arrives as one list of structs per input. Only an aggregate is called without rows.
+
+        A NULL list has the result NULL. The result of each group is emitted before the next one is read.
+        """
         is_aggregate = "keywords" in self.definition
         for batch in self.read_inputs():
-            for row in range(batch.num_rows):
+            start = 0
+            for row in pyarrow.compute.indices_nonzero(batch.column(0).is_valid()).to_pylist():
+                self.emit_output(pa.nulls(row - start, self.result_type))
+                start = row + 1
                 groups = [lists.slice(row, 1).flatten() for lists in batch.columns]
                 if is_aggregate or any(map(len, groups)):
                     yield groups
+            self.emit_output(pa.nulls(batch.num_rows - start, self.result_type))
 
     def name_columns(self, columns: list[pa.Array], names: list[str]) -> pa.RecordBatch:
         if self.definition["eval_type"] in STRUCT_INPUT_TYPES:
