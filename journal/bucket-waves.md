@@ -92,8 +92,8 @@ at least 12 loads of nine columns, on a busy machine where equal runs differ by 
 | First order each page by bucket, so that a bucket's rows share cache lines | 128 | 186. Removed: the extra pass costs what it saves |
 | Two or four ranges per owner, with pages of 320 or 160 rows | | 154 and 159. Not adopted, because the maps pay for the smaller pages |
 
+[Entries in the store](stored-buckets.md) have since made a lost worker a download.
+
 ## Open
 
-- A lost worker still costs a scan of every group that a query needs. At one loss in 18 s that is most of a cluster's time.
-  Entries in the store would make it a download.
 - `EXPLAIN ANALYZE` omits the waves.
