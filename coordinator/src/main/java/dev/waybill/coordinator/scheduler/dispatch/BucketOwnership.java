@@ -104,7 +104,7 @@ final class BucketOwnership {
       owner.isStalled =
           placement.isStalled(owner.cacheId)
               || nowMillis - owner.lastProgressMillis >= MAX_IDLE_MILLIS;
-      owner.hasSpaceForReplica = placement.hasSpaceForCopies(owner.cacheId);
+      owner.hasSpaceForReplica = placement.hasSpaceForReplica(owner.cacheId);
       owner.capacity = worker == null ? 1 : placement.speeds.getCapacity(worker);
     }
     BucketStealing.assignBuckets(owners.values(), backlog);

@@ -52,11 +52,17 @@ public final class DiskLedger {
   /** An unmeasured stage reserves its input size, up to this fraction of the space. */
   private static final int UNMEASURED_STAGE_DIVISOR = 3;
 
-  /** So does an unmeasured task, up to this fraction of its slot's space. */
+  /** An unmeasured task reserves this multiple of its input, because several may be queued. */
+  private static final int UNMEASURED_TASK_GROWTH = 4;
+
+  /** It reserves at most this fraction of its slot's space. */
   private static final int UNMEASURED_TASK_DIVISOR = 16;
 
   /** The share of a worker's space that the outputs of tasks leave for their spills and errors. */
   private static final double WORKER_MARGIN_SHARE = 0.05;
+
+  /** The tasks of a full owner of buckets wait this long for other workers to take them. */
+  private static final long STEAL_TIMEOUT_MILLIS = 2000;
 
   private static final Map<Metric, ToLongFunction<DiskStatus>> WORKER_COUNTERS =
       Map.of(
@@ -307,14 +313,19 @@ public final class DiskLedger {
         DiskGrant grant = stage.diskGrant;
         boolean wasBlocked = !grant.allowsLaunch();
         grant.isReserved = reservedStages.contains(stage);
-        grant.allowsFullWorker = unrestrictedStages.contains(stage);
+        if (grant.hasLaunchedWithSpace) {
+ grant.hasLaunchedWithSpace = false;
+ grant.lastLaunchWithSpaceMillis = context.getTickMillis();
+ }
+ grant.allowsFullWorker = unrestrictedStages.contains(stage)
+   && (!stage.plan.readsBuckets() || context.getTickMillis() - grant.lastLaunchWithSpaceMillis >= STEAL_TIMEOUT_MILLIS);
         long inputBytes = stage.layout.getInputBytes() / stage.layout.getTaskCount();
         if (stage.plan.stage().output() instanceof StageOutput.Cache) {
           grant.taskBytes = inputBytes;
         } else if (DiskDemand.isMeasured(stage)) {
           grant.taskBytes = DiskDemand.getMeanTaskBytes(stage);
         } else {
-          grant.taskBytes = Math.min(maxUnmeasuredTaskBytes, inputBytes);
+          grant.taskBytes = Math.min(maxUnmeasuredTaskBytes, UNMEASURED_TASK_GROWTH * inputBytes);
         }
         if (wasBlocked && grant.allowsLaunch()) {
           stage.getActiveConsumers().forEach(consumer -> consumer.query.requestUpdate());

@@ -16,6 +16,12 @@ public final class DiskGrant {
   /** The space that an attempt reserves on its worker. */
   public long taskBytes;
 
+  /** Whether a task was launched on a worker with space since the ledger last looked. */
+  public boolean hasLaunchedWithSpace = true;
+
+  /** When the ledger last found {@link #hasLaunchedWithSpace} set. */
+  public long lastLaunchWithSpaceMillis;
+
   private final StageTasks tasks;
   private final StageOutputs outputs;
 

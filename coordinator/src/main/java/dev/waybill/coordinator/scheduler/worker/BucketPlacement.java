@@ -13,7 +13,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,6 +43,8 @@ public final class BucketPlacement {
   /** The buckets that a worker owns may fill this share of its cache. */
   private static final double MAX_FILLED_SHARE = 0.8;
 
+ private static final double MAX_FILLED_SHARE_FOR_REPLICA = 0.9;
+
   /**
    * Even on full disks, a worker may exceed its disk's share by this, to relieve a few slow ones.
    */
@@ -58,8 +59,8 @@ public final class BucketPlacement {
   private final Map<Long, Long> lastEligibleMillis = new HashMap<>();
   private Map<Long, WorkerState> workersByCacheId = Map.of();
 
-  /** The caches whose disks have no room for the buckets of other workers. */
-  private Set<Long> fullCacheIds = Set.of();
+  /** The share of each cache or of its disk, whichever is fuller, that cannot be evicted. */
+  private final Map<Long, Double> filledSharesByCacheId = new HashMap<>();
 
   /** The largest fraction of all buckets that fits in each cache. */
   private final Map<Long, Double> maxSharesByCacheId = new HashMap<>();
@@ -112,7 +113,12 @@ public final class BucketPlacement {
   }
 
   public boolean hasSpaceForCopies(long cacheId) {
-    return !fullCacheIds.contains(cacheId);
+    return filledSharesByCacheId.getOrDefault(cacheId, 0.0) <= MAX_FILLED_SHARE;
+  }
+
+  /** A replica is small and can be evicted, so it requires less than {@link #hasSpaceForCopies}. */
+  public boolean hasSpaceForReplica(long cacheId) {
+    return filledSharesByCacheId.getOrDefault(cacheId, 0.0) <= MAX_FILLED_SHARE_FOR_REPLICA;
   }
 
   public boolean isDraining(long cacheId) {
@@ -218,15 +224,10 @@ public final class BucketPlacement {
 
   private void readDisks(long layoutBytes) {
     List<WorkerDisk> disks = WorkerDisk.listDisks(workers.getWorkers());
-    fullCacheIds =
-        disks.stream()
-            .filter(disk ->
-                (double) disk.status().getUnevictableBytes()
-                        > MAX_FILLED_SHARE * (double) disk.capacityBytes()
-                    || (double) disk.getPinnedBytes()
-                        > MAX_FILLED_SHARE * (double) disk.cacheCapacityBytes())
-            .map(disk -> disk.worker().getCacheId())
-            .collect(Collectors.toSet());
+    filledSharesByCacheId.clear();
+    disks.forEach(disk -> filledSharesByCacheId.put(disk.worker().getCacheId(), Math.max(
+       (double) disk.status().getUnevictableBytes() / (double) Math.max(1, disk.capacityBytes()),
+       (double) disk.getPinnedBytes() / (double) Math.max(1, disk.cacheCapacityBytes()))));
     double totalBytes =
         disks.stream()
             .filter(disk -> isEligible(disk.worker().getCacheId()))
