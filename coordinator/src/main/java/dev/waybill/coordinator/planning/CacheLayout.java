@@ -1,6 +1,5 @@
 package dev.waybill.coordinator.planning;
 
-import dev.waybill.plan.bucket.FileGroup;
 import dev.waybill.plan.stage.StageOutput;
 import dev.waybill.protocol.TaskInput;
 import java.util.List;
@@ -39,7 +38,7 @@ public record CacheLayout(StageOutput.Cache output, boolean isCopy) implements T
 
   @Override
   public long getInputBytes() {
-    return ASSUMED_ROW_BYTES * FileGroup.sumRowCounts(output.groups());
+    return ASSUMED_ROW_BYTES * (long) output.estimateRowCount();
   }
 
   @Override

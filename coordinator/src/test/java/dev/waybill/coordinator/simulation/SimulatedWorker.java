@@ -525,8 +525,8 @@ final class SimulatedWorker implements WorkerBackend {
                 bucketIndexes.stream().filter(peer.cachedBuckets.get(key)::contains).toList()));
       }
     }
-    if (task.context().stage().output() instanceof StageOutput.Cache
-        && task.context().settings().get(QuerySettings.REUSE_STORE_BUCKETS)
+    if (task.readsBuckets()
+        || task.context().settings().get(QuerySettings.REUSE_STORE_BUCKETS)
             == QuerySettings.Policy.ALWAYS) {
       groupKeys.forEach(key ->
           cachedBuckets.putAll(

@@ -50,6 +50,25 @@ class ZoneTest {
     assertThat(cluster.getMetric(Metric.OUTPUTS_LOST)).isEqualTo(9);
   }
 
+  @ParameterizedTest
+  @CsvSource({"false, true", "false, false", "true, true", "true, false"})
+  void buildsNoBucketAgainDuringAShortOutage(boolean isStored, boolean isLeaderReachable) {
+    cluster.hasTableCaches = true;
+    cluster.getWorkers().forEach(cluster::restartWorker);
+    cluster.runUntil(cluster::isStable);
+    SyntheticQuery query = SyntheticQuery.createBucketReader(8, 32, Volume.TINY);
+    cluster.awaitSuccess(cluster.submitQuery(isStored ? query.storeBuckets() : query));
+    cluster.events.runFor(5000);
+
+    cutZone(isLeaderReachable);
+    SimulatedClient reader = cluster.submitQuery(query);
+    cluster.events.runFor(50_000);
+    cluster.network.healLinks();
+
+    cluster.awaitSuccess(reader);
+    assertThat(cluster.getMetric(Metric.BUCKETS_RECOMPUTED)).isZero();
+  }
+
   @Test
   void removesTheKilledWorkersOfAZoneAtOnce() {
     cluster.getWorkers().stream()
@@ -77,6 +96,11 @@ class ZoneTest {
     SimulatedClient client = cluster.submitQuery(SyntheticQuery.createChain(2, 27, Volume.LARGE));
     cluster.runUntil(() -> cluster.getMetric(Metric.TABLE_SERIALIZATIONS) == 1);
     cluster.events.runFor(500);
+    cutZone(isLeaderReachable);
+    return client;
+  }
+
+  private void cutZone(boolean isLeaderReachable) {
     List<String> hosts =
         new ArrayList<>(Lists.transform(cluster.getWorkers(), worker -> worker.process.host));
     List<String> zoneHosts = hosts.stream().filter(host -> getZone(host).equals("0")).toList();
@@ -88,7 +112,6 @@ class ZoneTest {
       hosts.forEach(peer -> cluster.network.blockLink(host, peer));
       hosts.forEach(peer -> cluster.network.blockLink(peer, host));
     }
-    return client;
   }
 
   private static String getZone(String host) {

@@ -43,7 +43,7 @@ final class BucketDemands {
   private final BucketPlacement placement;
   private final Map<BucketHolders, BitSet> lostBuckets = new HashMap<>();
   private final Map<BucketHolders, BitSet> storedBuckets = new HashMap<>();
-  private final Map<BucketHolders, BitSet> unavailableBuckets = new HashMap<>();
+  private final Map<Map.Entry<BucketHolders, Boolean>, BitSet> unavailableBuckets = new HashMap<>();
 
   BucketDemands(LayoutLog log, BucketPlacement placement) {
     this.log = log;
@@ -59,16 +59,24 @@ final class BucketDemands {
     }
   }
 
-  /** Hides the tasks of {@code stage} of whose buckets no registered worker holds some group. */
+  /**
+   * Hides the tasks of {@code stage} of whose buckets no registered worker holds some group, or
+   * only one that is expected back after an outage of its zone.
+   */
   void blockTasks(StageExecution stage) {
     var blockedTasks = new BitSet();
     for (BucketSource source : stage.plan.bucketSources()) {
+      boolean isStored = log.isStored(source.layout());
       source.groups().stream()
           .map(group -> getHolders(source.layout(), group))
           .distinct()
           .map(holders ->
               unavailableBuckets.computeIfAbsent(
-                  holders, _ -> holders.selectBuckets(id -> placement.findHolder(id) == null)))
+                  Map.entry(holders, isStored),
+                  _ ->
+                      holders.selectBuckets(id ->
+                          placement.findHolder(id) == null
+                              || (!isStored && placement.isInZoneOutage(id)))))
           .forEach(blockedTasks::or);
     }
     stage.tasks.getPendingTasks().setBlockedTasks(blockedTasks);

@@ -453,7 +453,8 @@ public final class BucketFills {
   private Set<Long> findLiveHolders(BucketHolders holders, BucketRange range) {
     return holders
         .streamCacheIds(range)
-        .filter(cacheId -> placement.findHolder(cacheId) != null)
+        .filter(
+            cacheId -> placement.findHolder(cacheId) != null && !placement.isInZoneOutage(cacheId))
         .boxed()
         .collect(Collectors.toSet());
   }

@@ -314,11 +314,14 @@ public final class DiskLedger {
         boolean wasBlocked = !grant.allowsLaunch();
         grant.isReserved = reservedStages.contains(stage);
         if (grant.hasLaunchedWithSpace) {
- grant.hasLaunchedWithSpace = false;
- grant.lastLaunchWithSpaceMillis = context.getTickMillis();
- }
- grant.allowsFullWorker = unrestrictedStages.contains(stage)
-   && (!stage.plan.readsBuckets() || context.getTickMillis() - grant.lastLaunchWithSpaceMillis >= STEAL_TIMEOUT_MILLIS);
+          grant.hasLaunchedWithSpace = false;
+          grant.lastLaunchWithSpaceMillis = context.getTickMillis();
+        }
+        grant.allowsFullWorker =
+            unrestrictedStages.contains(stage)
+                && (!stage.plan.readsBuckets()
+                    || context.getTickMillis() - grant.lastLaunchWithSpaceMillis
+                        >= STEAL_TIMEOUT_MILLIS);
         long inputBytes = stage.layout.getInputBytes() / stage.layout.getTaskCount();
         if (stage.plan.stage().output() instanceof StageOutput.Cache) {
           grant.taskBytes = inputBytes;

@@ -142,7 +142,10 @@ final class WavePlanner {
         owners.selectBuckets(
             id -> placement.isEligible(id) && (isDrain || placement.hasSpaceForCopies(id))));
     bucketIndexes.and(
-        isDrain ? drainingIndexes : holders.selectBuckets(id -> placement.findHolder(id) != null));
+        isDrain
+            ? drainingIndexes
+            : holders.selectBuckets(
+                id -> placement.findHolder(id) != null && !placement.isInZoneOutage(id)));
     return bucketIndexes;
   }
 

@@ -61,8 +61,8 @@ public final class TaskReservations {
   }
 
   void reserveTasks(StageExecution stage, WorkerState worker, int taskCount) {
- stage.diskGrant.hasLaunchedWithSpace |= hasSpace(stage, worker);
- unreservedBytes.computeIfPresent(
+    stage.diskGrant.hasLaunchedWithSpace |= hasSpace(stage, worker);
+    unreservedBytes.computeIfPresent(
         worker, (_, bytes) -> bytes - taskCount * stage.diskGrant.taskBytes);
   }
 }

@@ -43,7 +43,7 @@ public final class BucketPlacement {
   /** The buckets that a worker owns may fill this share of its cache. */
   private static final double MAX_FILLED_SHARE = 0.8;
 
- private static final double MAX_FILLED_SHARE_FOR_REPLICA = 0.9;
+  private static final double MAX_FILLED_SHARE_FOR_REPLICA = 0.9;
 
   /**
    * Even on full disks, a worker may exceed its disk's share by this, to relieve a few slow ones.
@@ -92,6 +92,14 @@ public final class BucketPlacement {
     return workersByCacheId.get(cacheId);
   }
 
+  /**
+   * Returns whether the worker with {@code cacheId} is expected back after an outage of its zone.
+   */
+  public boolean isInZoneOutage(long cacheId) {
+    WorkerState worker = findHolder(cacheId);
+    return worker != null && workers.isInZoneOutage(worker);
+  }
+
   /** Returns whether no worker has {@code cacheId}, or is expected to return with it. */
   public boolean isLost(long cacheId) {
     return cacheId == TaskLayout.NO_CACHE_ID
@@ -126,18 +134,27 @@ public final class BucketPlacement {
     return worker != null && worker.getHeartbeat().getIsDraining();
   }
 
-  /** Returns the other workers that hold a file group of {@code layouts} in {@code range}. */
+  /**
+   * Returns the other workers that hold a file group of {@code layouts} in {@code range}. A task
+   * does not wait for a silent holder of a stored layout.
+   */
   public List<WorkerState> listPeers(
       List<BucketLayout> layouts, BucketRange range, WorkerState worker) {
     List<WorkerState> peers = new ArrayList<>(0);
     for (BucketLayout layout : layouts) {
+      boolean isStored = context.state.getBuckets().isStored(layout, context.environment.buildId());
       for (BucketHolders holders :
           context.state.getBuckets().getDistinctHolders(layout, context.environment.buildId())) {
         for (int index = range.start();
             index < range.end();
             index = holders.findRange(index).end()) {
           WorkerState peer = findHolder(holders.getCacheId(index));
-          if (peer != null && peer != worker && !peers.contains(peer)) {
+          if (peer != null
+              && peer != worker
+              && !peers.contains(peer)
+              && (!isStored
+                  || (peer.isResponsive(context.getTickMillis())
+                      && !workers.isInZoneOutage(peer)))) {
             peers.add(peer);
           }
         }
@@ -225,9 +242,13 @@ public final class BucketPlacement {
   private void readDisks(long layoutBytes) {
     List<WorkerDisk> disks = WorkerDisk.listDisks(workers.getWorkers());
     filledSharesByCacheId.clear();
-    disks.forEach(disk -> filledSharesByCacheId.put(disk.worker().getCacheId(), Math.max(
-       (double) disk.status().getUnevictableBytes() / (double) Math.max(1, disk.capacityBytes()),
-       (double) disk.getPinnedBytes() / (double) Math.max(1, disk.cacheCapacityBytes()))));
+    disks.forEach(disk ->
+        filledSharesByCacheId.put(
+            disk.worker().getCacheId(),
+            Math.max(
+                (double) disk.status().getUnevictableBytes()
+                    / (double) Math.max(1, disk.capacityBytes()),
+                (double) disk.getPinnedBytes() / (double) Math.max(1, disk.cacheCapacityBytes()))));
     double totalBytes =
         disks.stream()
             .filter(disk -> isEligible(disk.worker().getCacheId()))
