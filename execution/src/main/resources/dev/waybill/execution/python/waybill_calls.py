@@ -14,7 +14,6 @@ from pathlib import Path
 from typing import Any
 
 import pyarrow as pa
-import pyarrow.compute
 import pyspark
 from pyspark import TaskContext, worker
 from pyspark.sql.conversion import ArrowTableToRowsConversion
@@ -265,7 +264,7 @@ class Call:
         is_aggregate = "keywords" in self.definition
         for batch in self.read_inputs():
             start = 0
-            for row in pyarrow.compute.indices_nonzero(batch.column(0).is_valid()).to_pylist():
+            for row in batch.column(0).is_valid().to_numpy(zero_copy_only=False).nonzero()[0].tolist():
                 self.emit_output(pa.nulls(row - start, self.result_type))
                 start = row + 1
                 groups = [lists.slice(row, 1).flatten() for lists in batch.columns]
