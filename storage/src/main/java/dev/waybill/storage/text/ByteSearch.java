@@ -31,6 +31,18 @@ final class ByteSearch {
     return (bits & HIGH_BITS) == 0;
   }
 
+  /** Returns whether {@code data[start, end)} has a byte from 0 to 31. */
+  static boolean hasControlCharacter(byte[] data, int start, int end) {
+    for (int index = start; index < end; index += Long.BYTES) {
+      long word = loadWord(data, index);
+      long matches = (word - ' ' * BYTE_ONES) & ~word & HIGH_BITS;
+      if (matches != 0) {
+        return index + (Long.numberOfTrailingZeros(matches) >>> 3) < end;
+      }
+    }
+    return false;
+  }
+
   /** Returns the eight bytes at {@code index}, with zeros for those beyond the array. */
   static long loadWord(byte[] data, int index) {
     return index <= data.length - Long.BYTES

@@ -22,7 +22,7 @@ final class ColumnProfile {
   static final String ELEMENT = "";
 
   /** No typed value is longer. */
-  static final int MAX_VALUE_LENGTH = 64;
+  private static final int MAX_VALUE_LENGTH = 64;
 
   /** Up to this length, each integer has every numeric format. */
   private static final int MAX_SHORT_INTEGER_LENGTH = 15;
@@ -83,6 +83,11 @@ final class ColumnProfile {
 
   boolean allowsFormat(ValueFormat format) {
     return (formatMask & format.getMask()) != 0;
+  }
+
+  /** Returns whether exactly the formats of {@code mask} fit all values. */
+  boolean hasFormats(int mask) {
+    return formatMask == mask;
   }
 
   /** Returns the first format that fits all values. A column without values is text. */

@@ -5,6 +5,7 @@ import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonToken;
 import java.io.IOException;
 import java.io.InputStream;
+import org.jspecify.annotations.Nullable;
 
 /** Profiles JSON Lines: one object per line, whose members are the columns. */
 final class JsonRecordReader implements RecordReader {
@@ -14,7 +15,7 @@ final class JsonRecordReader implements RecordReader {
 
   private static final int MEMBERS_PER_LIMIT_CHECK = 1024;
 
-  private static final int NUMBER_FORMATS =
+  static final int NUMBER_FORMATS =
       ValueFormat.createMask(
           ValueFormat.INTEGER, ValueFormat.LARGE_INTEGER, ValueFormat.NUMBER, ValueFormat.JSON);
   private static final int STRING_FORMATS =
@@ -26,50 +27,90 @@ final class JsonRecordReader implements RecordReader {
           ValueFormat.TEXT,
           ValueFormat.JSON);
 
-  private final JsonParser parser;
+  private static final String INCOMPLETE_OBJECT = "expected one complete JSON object on each line";
+
+  private final RecordBuffer buffer;
   private final int stringFormats;
-  private final byte[] shortText = new byte[ColumnProfile.MAX_VALUE_LENGTH];
+  private @Nullable JsonLineMatcher matcher;
+
+  /** The parser of the current line, which may have several objects. */
+  private @Nullable JsonParser lineParser;
 
   private long lineNumber;
   private long addedMemberCount;
 
-  JsonRecordReader(InputStream input, boolean infersTimes) throws IOException {
+  JsonRecordReader(InputStream input, boolean infersTimes) {
     stringFormats =
         infersTimes ? STRING_FORMATS : ValueFormat.createMask(ValueFormat.TEXT, ValueFormat.JSON);
-    parser = JsonValues.FACTORY.createParser(input);
+    buffer = new RecordBuffer(input);
   }
 
   @Override
   public boolean profileRecord(ColumnProfile rows) throws IOException {
-    parser.enable(JsonParser.Feature.STRICT_DUPLICATE_DETECTION);
-    lineNumber = 0;
-    try {
-      if (parser.nextToken() == null) {
+    if (matcher == null) {
+      matcher = new JsonLineMatcher(rows, stringFormats);
+    }
+    while (lineParser == null || !profileObject(lineParser, rows)) {
+      lineParser = null;
+      int end = findLineEnd();
+      int start = buffer.position;
+      if (start == buffer.limit) {
         return false;
       }
-      lineNumber = parser.currentTokenLocation().getLineNr();
-      boolean isObject = parser.isExpectedStartObjectToken();
-      if (isObject) {
-        profileMembers(rows, rows, 0);
+      byte[] data = buffer.data;
+      lineNumber++;
+      boolean isCarriageReturnLineFeed =
+          end + 1 < buffer.limit && data[end] == '\r' && data[end + 1] == '\n';
+      buffer.position = Math.min(buffer.limit, end + (isCarriageReturnLineFeed ? 2 : 1));
+      if (end < buffer.limit && matcher.matchesLine(data, start, end)) {
+        return true;
       }
-      if (!isObject || parser.currentTokenLocation().getLineNr() != lineNumber) {
-        throw new RecordException(lineNumber, "expected one complete JSON object on each line");
+      lineParser = JsonValues.FACTORY.createParser(data, start, end - start);
+      lineParser.enable(JsonParser.Feature.STRICT_DUPLICATE_DETECTION);
+    }
+    return true;
+  }
+
+  /** Reads until the buffer has the next line and the byte after its break, or all of the input. */
+  private int findLineEnd() throws IOException {
+    while (true) {
+      int end = ByteSearch.findByte(buffer.data, buffer.position, buffer.limit, '\n', '\r', '\r');
+      if (end + 1 < buffer.limit || buffer.isAtEnd) {
+        return end;
       }
-      return true;
-    } catch (JsonProcessingException e) {
-      throw new RecordException(
-          lineNumber > 0 ? lineNumber : parser.currentTokenLocation().getLineNr(),
-          e.getOriginalMessage().replaceFirst(" \\((start marker|for \\w+ starting) at .*", ""));
+      buffer.readMore(lineNumber + 1);
     }
   }
 
-  private void profileMembers(ColumnProfile rows, ColumnProfile object, int depth)
-      throws IOException {
+  /** Returns false, and closes {@code parser}, at the end of its line. */
+  private boolean profileObject(JsonParser parser, ColumnProfile rows) throws IOException {
+    try {
+      if (parser.nextToken() == null) {
+        parser.close();
+        return false;
+      } else if (!parser.isExpectedStartObjectToken()) {
+        throw new RecordException(lineNumber, INCOMPLETE_OBJECT);
+      }
+      profileMembers(parser, rows, rows, 0);
+      return true;
+    } catch (JsonProcessingException e) {
+      String message =
+          e.getOriginalMessage().replaceFirst(" \\((start marker|for \\w+ starting) at .*", "");
+      throw new RecordException(
+          lineNumber,
+          message.startsWith("Unexpected end-of-input")
+              ? INCOMPLETE_OBJECT + ": " + message
+              : message);
+    }
+  }
+
+  private void profileMembers(
+      JsonParser parser, ColumnProfile rows, ColumnProfile object, int depth) throws IOException {
     for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
       parser.nextToken();
       if (object.allowsFormat(ValueFormat.OBJECT)) {
         int memberCount = object.getChildren().size();
-        profileValue(rows, object.getChild(name), depth + 1);
+        profileValue(parser, rows, object.getChild(name), depth + 1);
         if (object.getChildren().size() > memberCount) {
           object.limitMembers();
           if (++addedMemberCount % MEMBERS_PER_LIMIT_CHECK == 0) {
@@ -82,27 +123,13 @@ final class JsonRecordReader implements RecordReader {
     }
   }
 
-  private void profileText(ColumnProfile profile, int formatMask) throws IOException {
-    if (!profile.requiresParsing()) {
-      profile.addText("", formatMask);
-      return;
-    }
-    char[] characters = parser.getTextCharacters();
-    int offset = parser.getTextOffset();
-    int length = parser.getTextLength() <= shortText.length ? parser.getTextLength() : 0;
-    for (int index = 0; index < length; index++) {
-      shortText[index] = (byte) Math.min(characters[offset + index], Byte.MAX_VALUE);
-    }
-    if (!profile.isUnchangedBy(shortText, 0, length, formatMask)) {
-      profile.addText(parser.getText(), formatMask);
-    }
-  }
-
-  private void profileValue(ColumnProfile rows, ColumnProfile profile, int depth)
+  private void profileValue(JsonParser parser, ColumnProfile rows, ColumnProfile profile, int depth)
       throws IOException {
     JsonToken token = parser.currentToken();
     if (token.isNumeric() || token == JsonToken.VALUE_STRING) {
-      profileText(profile, token.isNumeric() ? NUMBER_FORMATS : stringFormats);
+      profile.addText(
+          profile.requiresParsing() ? parser.getText() : "",
+          token.isNumeric() ? NUMBER_FORMATS : stringFormats);
     } else if (token.isBoolean()) {
       profile.retainFormats(ValueFormat.BOOLEAN.getMask() | ValueFormat.JSON.getMask());
     } else if (token.isStructStart()) {
@@ -112,11 +139,11 @@ final class JsonRecordReader implements RecordReader {
       if (!profile.allowsFormat(format)) {
         parser.skipChildren();
       } else if (format == ValueFormat.OBJECT) {
-        profileMembers(rows, profile, depth);
+        profileMembers(parser, rows, profile, depth);
       } else {
         ColumnProfile element = profile.getChild(ColumnProfile.ELEMENT);
         while (parser.nextToken() != JsonToken.END_ARRAY) {
-          profileValue(rows, element, depth + 1);
+          profileValue(parser, rows, element, depth + 1);
         }
       }
     }

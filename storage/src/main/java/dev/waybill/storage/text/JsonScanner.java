@@ -1,18 +1,14 @@
 package dev.waybill.storage.text;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
-
 import dev.waybill.common.vector.BytesVectorBuilder;
 import dev.waybill.common.vector.LongVectorBuilder;
 import dev.waybill.common.vector.Values;
 import dev.waybill.common.vector.VectorBuilder;
 import java.io.IOException;
 import java.io.InputStream;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Scans valid JSON Lines. It only locates the requested members, and converts canonical scalars;
@@ -21,49 +17,16 @@ import org.jspecify.annotations.Nullable;
 final class JsonScanner implements RecordScanner {
   private static final int ABSENT = -1;
 
-  /** Bounds the memory for the names of an object's members, which escapes can vary. */
-  private static final int MAX_NAME_COUNT = 2 * TextColumn.MAX_COLUMN_COUNT;
-
   /** The record, or a member that is requested or contains a requested one. */
   private static final class Member {
     final Map<String, Member> children = new HashMap<>();
-    final Map<String, Name> namesByBytes = new HashMap<>();
-
-    /** Precedes the first name of each object. */
-    final Name firstName = new Name(new byte[0], null);
+    final MemberNames<Member> names = new MemberNames<>();
 
     /** The bytes of the value in the current record. */
     int start = ABSENT;
 
     int end;
     boolean hasEscapes;
-  }
-
-  /** A name as it is written, with its quotes. Objects usually repeat the order of their names. */
-  private static final class Name {
-    final int length;
-    final long[] words;
-    final long lastWordMask;
-    final @Nullable Member member;
-    @Nullable Name successor;
-
-    Name(byte[] bytes, @Nullable Member member) {
-      length = bytes.length;
-      words = new long[Math.ceilDiv(length, Long.BYTES)];
-      Arrays.setAll(words, index -> ByteSearch.loadWord(bytes, index * Long.BYTES));
-      lastWordMask = -1L >>> (-Byte.SIZE * length);
-      this.member = member;
-    }
-
-    boolean startsAt(byte[] data, int start) {
-      int last = words.length - 1;
-      for (int index = 0; index < last; index++) {
-        if (ByteSearch.loadWord(data, start + index * Long.BYTES) != words[index]) {
-          return false;
-        }
-      }
-      return (ByteSearch.loadWord(data, start + last * Long.BYTES) & lastWordMask) == words[last];
-    }
   }
 
   /** {@code field} is relative to {@code member}, and {@code isWhole} if it is all of its value. */
@@ -136,12 +99,12 @@ final class JsonScanner implements RecordScanner {
   /** Locates the children of {@code object}, which starts at {@code start}, and returns its end. */
   private int scanObject(Member object, int start) throws IOException {
     byte[] data = buffer.data;
-    Name name = object.firstName;
+    object.names.startObject();
     int index = skipSeparators(start + 1);
     while (data[index] != '}') {
-      name = readName(object, name, index);
+      MemberNames.Name<Member> name = readName(object, index);
       int valueStart = skipSeparators(index + name.length);
-      Member member = name.member;
+      Member member = name.value;
       hasEscapes = false;
       index =
           member != null && data[valueStart] == '{' && !member.children.isEmpty()
@@ -157,28 +120,18 @@ final class JsonScanner implements RecordScanner {
     return index + 1;
   }
 
-  private Name readName(Member object, Name predecessor, int start) throws IOException {
+  private MemberNames.Name<Member> readName(Member object, int start) throws IOException {
     byte[] data = buffer.data;
-    Name name = predecessor.successor;
-    if (name != null && name.startsAt(data, start)) {
+    MemberNames.Name<Member> name = object.names.matchNextName(data, start);
+    if (name != null) {
       return name;
     }
     int end = skipString(start);
-    String key = new String(data, start, end - start, ISO_8859_1);
-    name = object.namesByBytes.get(key);
-    if (name == null) {
-      if (object.namesByBytes.size() == MAX_NAME_COUNT) {
-        object.namesByBytes.values().forEach(known -> known.successor = null);
-        object.namesByBytes.clear();
-      }
-      name =
-          new Name(
-              Arrays.copyOfRange(data, start, end),
-              object.children.get(JsonValues.parseString(data, start, end)));
-      object.namesByBytes.put(key, name);
-    }
-    predecessor.successor = name;
-    return name;
+    name = object.names.findName(data, start, end);
+    return name != null
+        ? name
+        : object.names.addName(
+            data, start, end, object.children.get(JsonValues.parseString(data, start, end)));
   }
 
   private int skipSeparators(int start) {

@@ -1,6 +1,5 @@
 package dev.waybill.storage.text;
 
-import java.io.IOException;
 import java.io.InputStream;
 import java.util.List;
 import java.util.Objects;
@@ -60,7 +59,7 @@ record TextSyntax(
   /**
    * Returns a reader of whole records. {@code isFileStart} says whether they include the header.
    */
-  RecordReader openReader(InputStream input, boolean isFileStart) throws IOException {
+  RecordReader openReader(InputStream input, boolean isFileStart) {
     if (getOptions().readsLines()) {
       return new LineRecordReader(input, getOptions(), isFileStart, List.of());
     }

@@ -3,6 +3,7 @@ package dev.waybill.storage.text;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.gson.Gson;
 import dev.waybill.common.type.ListType;
 import dev.waybill.common.type.Type;
 import dev.waybill.common.vector.Values;
@@ -66,6 +67,50 @@ class JsonScannerTest {
       }
       assertThat(scanner.appendRecord(builders)).isFalse();
     }
+  }
+
+  /** A leading space keeps a line from the matcher, so that Jackson profiles it. */
+  @Test
+  void profilesMutatedLinesAsParserAloneDoes() throws IOException {
+    List<String> examples =
+        List.of(
+            "{\"a\":12,\"b\":\"é x\",\"c\":{\"d\":[1.5,null],\"e\":true},\"f\":\"2024-02-29\"}",
+            "{\"f\": null, \"c\": {\"d\": []}, \"g\": [{\"a\": -3}, {}], \"a\": 0}");
+    String characters = "{}[]\",: \t\\abcdefg019.-nt";
+    int errorCount = 0;
+    for (int iteration = 0; iteration < 20_000; iteration++) {
+      var line = new StringBuilder(examples.get(iteration % 2));
+      for (int count = random.nextInt(3); count > 0; count--) {
+        int index = random.nextInt(line.length());
+        int position = random.nextInt(characters.length());
+        line.replace(
+            index,
+            index + random.nextInt(2),
+            characters.substring(position, position + random.nextInt(2)));
+      }
+      List<String> lines =
+          List.of(examples.get(0), examples.get(1), examples.get(0), line.toString(), "{}");
+
+      String actual = describeProfile(String.join("\n", lines));
+
+      assertThat(actual).as("%s", line).isEqualTo(describeProfile(" " + String.join("\n ", lines)));
+      errorCount += actual.startsWith("line") ? 1 : 0;
+    }
+    assertThat(errorCount).isBetween(2000, 15_000);
+  }
+
+  private static String describeProfile(String content) throws IOException {
+    var profile = new ColumnProfile();
+    var reader = new JsonRecordReader(new ByteArrayInputStream(content.getBytes(UTF_8)), true);
+    int rowCount = 0;
+    try {
+      while (reader.profileRecord(profile)) {
+        rowCount++;
+      }
+    } catch (RecordException e) {
+      return "line " + e.getLineNumber() + ": " + e.getReason();
+    }
+    return rowCount + " " + new Gson().toJson(profile);
   }
 
   private void selectFields(

@@ -110,7 +110,7 @@ class TextFormatTest {
           t.csv   | x,1                  | line 1 | add a header
           t.csv   | a,b;c/1,2;3          | line 1 | delimiter is ambiguous
           t.jsonl | {"a":1}//{"a":}      | line 3 | Unexpected character
-          t.jsonl | {"a":1}/{"a":1/{}    | line 2 | Unexpected character
+          t.jsonl | {"a":1}/{"a":1/{}    | line 2 | complete JSON object
           t.jsonl | {"a":1}/{"a":1,"a":2}| line 2 | Duplicate
           t.jsonl | [{"a":1}]            | line 1 | JSON object
           """)

@@ -1,0 +1,158 @@
+package dev.waybill.storage.text;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Recognizes lines that are one valid JSON object, and whose values change no profile. It gives up
+ * at anything unusual, such as an escape or an exponent, and leaves that line to the parser. The
+ * bytes must be valid UTF-8, and a line break must follow the line.
+ */
+final class JsonLineMatcher {
+  private static final int MISMATCH = -1;
+  private static final byte[] NULL = "null".getBytes(ISO_8859_1);
+  private static final int JSON_MASK = ValueFormat.JSON.getMask();
+
+  private static final class Node {
+    final ColumnProfile profile;
+    final MemberNames<Node> names = new MemberNames<>();
+    @Nullable Node element;
+
+    /** The number of the last object that had this member, which reveals a duplicate. */
+    long objectNumber;
+
+    Node(ColumnProfile profile) {
+      this.profile = profile;
+    }
+  }
+
+  private final Node root;
+  private final int stringFormats;
+  private byte[] data = {};
+  private int end;
+  private long objectCount;
+
+  JsonLineMatcher(ColumnProfile rows, int stringFormats) {
+    root = new Node(rows);
+    this.stringFormats = stringFormats;
+  }
+
+  boolean matchesLine(byte[] lineData, int start, int lineEnd) {
+    data = lineData;
+    end = lineEnd;
+    return data[start] == '{'
+        && !ByteSearch.hasControlCharacter(data, start, end)
+        && matchObject(root, start) == end;
+  }
+
+  /**
+   * Like the other match methods, returns the index after the value and its spaces, or MISMATCH.
+   */
+  private int matchObject(Node object, int start) {
+    long objectNumber = ++objectCount;
+    object.names.startObject();
+    int index = skipSpaces(start + 1);
+    if (data[index] == '}') {
+      return skipSpaces(index + 1);
+    }
+    while (true) {
+      MemberNames.Name<Node> name = object.names.matchNextName(data, index);
+      name = name != null ? name : findName(object, index);
+      Node member = name == null ? null : name.value;
+      if (name == null || member == null || member.objectNumber == objectNumber) {
+        return MISMATCH;
+      }
+      member.objectNumber = objectNumber;
+      index = skipSpaces(index + name.length);
+      index = data[index] == ':' ? matchValue(member, skipSpaces(index + 1)) : MISMATCH;
+      if (index == MISMATCH || data[index] != ',') {
+        return index != MISMATCH && data[index] == '}' ? skipSpaces(index + 1) : MISMATCH;
+      }
+      index = skipSpaces(index + 1);
+    }
+  }
+
+  /** A name without escapes has one spelling, and a profile has too few to be evicted. */
+  private MemberNames.@Nullable Name<Node> findName(Node object, int start) {
+    int nameEnd = data[start] == '"' ? findStringEnd(start) : MISMATCH;
+    if (nameEnd == MISMATCH) {
+      return null;
+    }
+    MemberNames.Name<Node> name = object.names.findName(data, start, nameEnd);
+    ColumnProfile child =
+        name != null
+            ? null
+            : object
+                .profile
+                .getChildren()
+                .get(new String(data, start + 1, nameEnd - start - 2, UTF_8));
+    return child == null ? name : object.names.addName(data, start, nameEnd, new Node(child));
+  }
+
+  private int matchArray(Node array, int start) {
+    ColumnProfile elements = array.profile.getChildren().get(ColumnProfile.ELEMENT);
+    if (elements == null) {
+      return MISMATCH;
+    } else if (array.element == null) {
+      array.element = new Node(elements);
+    }
+    int index = skipSpaces(start + 1);
+    if (data[index] != ']') {
+      index = matchValue(array.element, index);
+      while (index != MISMATCH && data[index] == ',') {
+        index = matchValue(array.element, skipSpaces(index + 1));
+      }
+    }
+    return index != MISMATCH && data[index] == ']' ? skipSpaces(index + 1) : MISMATCH;
+  }
+
+  private int matchValue(Node node, int start) {
+    ColumnProfile profile = node.profile;
+    if (data[start] == '{') {
+      return hasOnlyFormat(profile, ValueFormat.OBJECT) ? matchObject(node, start) : MISMATCH;
+    } else if (data[start] == '[') {
+      return hasOnlyFormat(profile, ValueFormat.ARRAY) ? matchArray(node, start) : MISMATCH;
+    } else if (data[start] == '"') {
+      int stringEnd = findStringEnd(start);
+      return stringEnd != MISMATCH
+              && profile.isUnchangedBy(data, start + 1, stringEnd - 1, stringFormats)
+          ? skipSpaces(stringEnd)
+          : MISMATCH;
+    }
+    int literalEnd = ByteSearch.findByte(data, start, end, ',', '}', ']');
+    // Only a profile that parses its values verifies their syntax.
+    boolean isMatch =
+        data[start] == 'n'
+            ? Arrays.equals(data, start, literalEnd, NULL, 0, NULL.length)
+            : profile.requiresParsing()
+                && profile.isUnchangedBy(
+                    data,
+                    start,
+                    literalEnd,
+                    JsonRecordReader.NUMBER_FORMATS | ValueFormat.BOOLEAN.getMask());
+    return isMatch ? literalEnd : MISMATCH;
+  }
+
+  private static boolean hasOnlyFormat(ColumnProfile profile, ValueFormat format) {
+    return profile.hasFormats(format.getMask() | JSON_MASK);
+  }
+
+  /**
+   * Returns the index after the closing quote, unless an escape or the end of the line precedes it.
+   */
+  private int findStringEnd(int start) {
+    int index = ByteSearch.findByte(data, start + 1, end, '"', '\\', '"');
+    return data[index] == '"' ? index + 1 : MISMATCH;
+  }
+
+  private int skipSpaces(int start) {
+    int index = start;
+    while (data[index] == ' ') {
+      index++;
+    }
+    return index;
+  }
+}
