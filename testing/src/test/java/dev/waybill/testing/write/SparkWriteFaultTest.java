@@ -199,7 +199,11 @@ class SparkWriteFaultTest {
     Set<Path> oldFiles = listDataFiles(output);
 
     RunInfo run = client.submitRun(createRequest("write", scenario.write(), root));
-    Thread.sleep(writeTime.dividedBy(100).multipliedBy(random.nextInt(40)));
+    int precedingCount = random.nextInt(run.statementCount());
+    for (int count = 0; count < precedingCount; ) {
+      count = client.pollRun(run.submissionId(), count).finishedCount();
+    }
+    Thread.sleep(writeTime.multipliedBy(random.nextInt(40)).dividedBy(100L * run.statementCount()));
     ProcessCluster.killProcess(status.workers().get(random.nextInt(2)).pid());
     if (!oldFiles.isEmpty() && random.nextBoolean()) {
       // The leader deletes this marker before it changes any file.

@@ -121,7 +121,7 @@ final class BindingState {
   }
 
   Optional<HiveTable> findHiveTable(String name) {
-    return tables.findHiveTable(name);
+    return TableReferences.isFunctionName(name) ? Optional.empty() : tables.findHiveTable(name);
   }
 
   SeriesPlanner getSeriesPlanner() {
