@@ -106,7 +106,10 @@ class MetastoreTest {
             "[[1, one, 2026-03-01, a:b], [2, null, 2026-03-01, a:b], [3, three, 2026-03-02, null], [4, four, 2026-03-04, moved], [5, null, 2026-03-05, c]]");
     assertThat(runSql("SELECT id FROM %s.db.scans WHERE day = '2026-03-04'".formatted(catalog)))
         .isEqualTo("[[4]]");
-    assertThat(cluster.queryRows("SELECT max(upper(label)) FROM scans", Map.of("sql.schema", catalog + ".db"))).hasToString("[[THREE]]");
+    assertThat(
+            cluster.queryRows(
+                "SELECT max(upper(label)) FROM scans", Map.of("sql.schema", catalog + ".db")))
+        .hasToString("[[THREE]]");
     assertThat(runSql("SHOW SCHEMAS IN " + catalog)).isEqualTo("[[db]]");
     assertThat(runSql("SHOW TABLES IN %s.db LIKE 'sc*'".formatted(catalog))).contains("scans");
     assertThat(runSql("DESCRIBE %s.db.scans".formatted(catalog))).contains("bigint", "depot");

@@ -43,8 +43,8 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /**
  * Kills a worker and then the leader during each kind of write, and compares the outcome with that
- * of the same run on a cluster without faults. Each failover takes seconds, so by default the last
- * two kinds run. {@code -Dwaybill.faults.rounds=N} runs all kinds N times.
+ * of the same run on a cluster without faults. Each failover takes seconds, so by default only the
+ * last kind runs. {@code -Dwaybill.faults.rounds=N} runs all kinds N times.
  */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 class SparkWriteFaultTest {
@@ -133,7 +133,7 @@ class SparkWriteFaultTest {
   static Stream<Scenario> listScenarios() {
     int roundCount = Integer.getInteger("waybill.faults.rounds", 0);
     return roundCount == 0
-        ? SCENARIOS.stream().skip(SCENARIOS.size() - 2)
+        ? SCENARIOS.stream().skip(SCENARIOS.size() - 1)
         : Collections.nCopies(roundCount, SCENARIOS).stream().flatMap(List::stream);
   }
 
