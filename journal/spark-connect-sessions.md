@@ -47,4 +47,9 @@ when the SQL is written, because a later filter may still read a column that the
 
 ## Not built
 
-- Concurrent actions share no shuffle, unless they read a cache. They could be submitted as one run after a short delay.
+Concurrent actions share no shuffle, unless they read a cache. Four aggregations of one window and join over 10 million events took 3.6
+CPU-seconds on the worker one after another, and 3.5 concurrently. With `cache()`, the concurrent ones took 2.3 including the one computation,
+and later ones 0.1.
+
+They could be submitted as one run after a short delay. But a repeated write must find its statement by the operation's id, so its
+membership in that run would have to be durable first, and a run orders its statements by the tables that they name.

@@ -71,6 +71,16 @@ The twenty queries of `benchmark/dataframes`, over 10 million events on 3 thread
 20.26 CPU-seconds as DataFrames and 20.16 as SQL, with equal rows. Single queries range from 0.87× to 1.05×. The wall times, 15.5 and
 17.2 s, favor the DataFrames, because `spark.sql` is analyzed once more and ran first.
 
-`toPandas` of those events with 6 columns, on 3 threads each, took 3.6, 3.9, 3.1 and 3.3 s, and on Spark 10.9, 6.8, 5.1 and 5.3 s. Warm,
-that is 1.6×. The client itself uses 2.2 CPU-seconds, so 2× requires the query and the stream to finish in about 0.4 s; today the result
-is saved completely before one thread streams it.
+`toPandas` of 10 million rows with 6 columns, on 3 threads each, is 1.6 to 1.8 times as fast as Spark's: medians of four warm runs, in three
+sessions on a loaded host (`benchmark/dataframes/compare_with_spark.py`). About 0.8 s are the query, 1.5 s the stream and the rest the
+client's conversion to pandas.
+
+| Change | Stream | Ratio |
+|---|---|---|
+| A call of Arrow per value, and 613 messages, because each value was counted as 16 bytes | 2.9 s | 1.4 |
+| Bulk copies, and 307 messages of their real size | 1.5 s, which is the client's own CPU time | 1.6 to 1.8 |
+| Messages of 8 MiB instead of 2 | No gain; reverted | |
+
+So 2× requires streaming while the query runs. A response id is a position in a saved result, which exists only afterwards.
+
+600 further programs, which were not used for any correction, have no difference.
