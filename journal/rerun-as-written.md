@@ -78,7 +78,7 @@ needed no log field, but would have appeared in users' directories.
 
 ## Size
 
-The first version removed 2,125 lines and added 531, so it was 1,594 shorter; the target was 2,000. The fixes above and directories have since added lines.
+The first version removed 2,125 lines and added 531, so it was 1,594 shorter; the target was 2,000. Later fixes, directories and the division of long classes have left it about 1,080 shorter.
 What remains is the guard against discarding another writer's rows, the comparison of inputs, the automatic repetition of staging tables and overwrites,
 and about 350 lines that recognize the commits of earlier releases. Each has a regression test for a loss or a duplicate, so the target is missed.
 

@@ -83,7 +83,8 @@ public final class IcebergCommitter implements TableCommitter {
         .addCatalogs(submission)
         .getExternalTable(submission.getWrite().getName())
         .loadMetadata()
-        .map(table -> LaterWrites.isOtherTable(table, write) ? TableMatch.OTHER : TableMatch.SAME)
+        .map(table ->
+            SnapshotHistory.isOtherTable(table, write) ? TableMatch.OTHER : TableMatch.SAME)
         .orElse(TableMatch.ABSENT);
   }
 

@@ -16,7 +16,6 @@ import dev.waybill.common.id.Principal;
 import dev.waybill.common.id.RunId;
 import dev.waybill.coordinator.record.CatalogEntry;
 import dev.waybill.coordinator.record.PlanRecord;
-import dev.waybill.coordinator.record.QuerySummary;
 import dev.waybill.coordinator.record.RepeatedWrite;
 import dev.waybill.coordinator.record.Submission;
 import dev.waybill.coordinator.record.TableState;
@@ -40,7 +39,6 @@ import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.SnapshotUpdate;
 import org.apache.iceberg.Table;
-import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.expressions.Evaluator;
 import org.apache.iceberg.expressions.Expression;
 import org.apache.iceberg.expressions.Projections;
@@ -110,21 +108,6 @@ public final class LaterWrites {
                 .formatted(snapshot.snapshotId(), submission.getWrite().getName()));
       }
     }
-  }
-
-  /** Returns whether {@code table} is known not to be the one that {@code write} wrote. */
-  static boolean isOtherTable(TableMetadata table, QuerySummary write) {
-    String uuid = write.getWriteDirectories().getTableUuid();
-    // The catalog assigns the UUID of a new table after its CREATE is logged.
-    if (write.getCatalogChange().getIsInPlace() && !uuid.isEmpty()) {
-      return !uuid.equals(table.uuid());
-    }
-    TableState written = write.getCatalogChange().getState();
-    return table.formatVersion() > 1
-        && table.snapshot(written.getSnapshotId()) == null
-        && (table.lastSequenceNumber() < written.getSequenceNumber()
-            || table.snapshots().stream()
-                .anyMatch(snapshot -> snapshot.sequenceNumber() == written.getSequenceNumber()));
   }
 
   /** Performs the checks that do not depend on the rows of {@code plan}. */

@@ -1,6 +1,8 @@
 package dev.waybill.coordinator.write;
 
 import com.google.common.collect.ImmutableList;
+import dev.waybill.coordinator.record.QuerySummary;
+import dev.waybill.coordinator.record.TableState;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -13,6 +15,7 @@ import org.apache.iceberg.DataOperations;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.SnapshotChanges;
 import org.apache.iceberg.Table;
+import org.apache.iceberg.TableMetadata;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the history of an Iceberg table, of which any part may have expired. */
@@ -65,6 +68,21 @@ final class SnapshotHistory {
     return !history.isEmpty()
         && history.getLast().parentId() == null
         && history.getLast().sequenceNumber() <= 1;
+  }
+
+  /** Returns whether {@code table} is known not to be the one that {@code write} wrote. */
+  static boolean isOtherTable(TableMetadata table, QuerySummary write) {
+    String uuid = write.getWriteDirectories().getTableUuid();
+    // The catalog assigns the UUID of a new table after its CREATE is logged.
+    if (write.getCatalogChange().getIsInPlace() && !uuid.isEmpty()) {
+      return !uuid.equals(table.uuid());
+    }
+    TableState written = write.getCatalogChange().getState();
+    return table.formatVersion() > 1
+        && table.snapshot(written.getSnapshotId()) == null
+        && (table.lastSequenceNumber() < written.getSequenceNumber()
+            || table.snapshots().stream()
+                .anyMatch(snapshot -> snapshot.sequenceNumber() == written.getSequenceNumber()));
   }
 
   static boolean isCompaction(Snapshot snapshot) {
