@@ -34,4 +34,7 @@ the checks still ended last, so the tests now have a lower priority.
 | The same, C1 only | 5.9, 6.5. Not adopted: training takes 24 s and 60 CPU-seconds before the first test |
 | C1 only, without bytecode verification | 9.4 (one run) |
 
+With these changes and 16 more cluster classes, a run used 69 CPU-minutes instead of 77, without the detached servers. It took 7:40 beside other work, at a load
+average of 75 to 100. The time on an idle host has not been measured.
+
 Two classes of the module `testing` matched no job's pattern, and had not run since the jobs were divided. The script now fails unless each class has a report.

@@ -78,6 +78,11 @@ The four remaining misses are in the last 150 s, and are 14 to 54 s too low.
 Two later nights at scale 8, on 4 and 3 workers, did not choose it. They had 11 of 17 samples within 25% (10 before), and end errors of at most 10%.
 Their fills ended before half-time, and their code still became faster.
 
+**Two loaded nights with another seed miss the target.** One of 659 s had 3 of 8 samples within 25% (2 before), and a replay of one of 758 s had 3 of 10
+(1 before). The predicted end of the first was within 10% from half-time on, but the remaining time was 36 to 80% too low in its last 183 s.
+There, the last third of a stage's tasks cost 1.4 to 1.8 times as much as the earlier ones, and the stages that start last are costlier than their sizes suggest.
+Pricing a running stage by its recent tasks, instead of all of them, is the next thing to try.
+
 ## Open
 
 - A stage's last tasks are priced like its mean task and at the whole cluster's rate, so a run that ends in one long task is always "about to end".
