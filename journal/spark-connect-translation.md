@@ -51,17 +51,17 @@ The generator then corrected these wrong guesses:
 Now 3,965 programs are equal, 1,025 are refused by both, and Spark fails on 8. In 2, Spark refuses a valid reference that Waybill resolves: a
 key of a join by names after a hidden key was read, and an id of `unpivot` with the name of its value column. Those are not imitated.
 
-PySpark's doctests have 1,550 examples with an expected output or an error. 1,329 pass. 8 need the JVM or streaming, and 191 a feature that
-is refused by name, mostly sketches, `VARIANT`, XML, CSV functions and table functions. That is 98.4% of those without a refusal.
+PySpark's doctests have 1,550 examples with an expected output or an error. 1,333 pass. 8 need the JVM or streaming, and 189 a feature that
+is refused by name, mostly sketches, `VARIANT`, XML, CSV functions and table functions. That is 98.5% of those without a refusal.
 
 19 examples only had their rows in another order, which no SQL promises. The tests of users' jobs depend on it likewise, so operators over a
-few local rows now number their input and sort their output. 22 examples still print something else:
+few local rows now number their input and sort their output. 20 examples still print something else:
 
 | Count | Difference | Why it is neither imitated nor refused |
 |---|---|---|
 | 11 | The values of a seeded `rand`, `randn`, `uuid` or `sampleBy` | Spark's depend on its partitions. A refusal would stop every job that salts a join |
 | 5 | The text of `explain` | It is another engine's plan, and jobs log it |
-| 4 | The last digits of `stddev` and `regr_r2` | Spark's depend on the row order |
+| 2 | The last digit of `stddev` | Spark's depend on the row order |
 | 1 | `approx_count_distinct` is exact | |
 | 1 | A nested field is reported as nullable | Types have no nullability |
 
