@@ -69,3 +69,14 @@ do not know the number of hosts, so the coordinator resolves `shuffle.remote` fo
 
 The store keeps the counts, not the sketches, because deleted files cannot be subtracted. A table that no run fills completely keeps its sample, and so does the
 first night. Frequent values still come from 4,096 sampled rows, which finds those above about 0.2%.
+
+Wrong guess: a sketch was to cost 1 ns per value. Columns with few values stayed in its sorted list, whose binary search took 4.3% of the workers' time in the first version.
+
+## A few frequent keys
+
+One device has 0.6% of the events, 47 million rows of q148, and its task took 250 s. Dividing the whole windows would add two shuffles of 100 GB. The sample names
+the frequent values, so the plan now has a branch for them: 7 devices and 213 million rows, which are divided, while the other 8 billion rows keep one shuffle. It costs
+two more scans of the key, for the branch and for its sample of boundaries. This was planned at 1 TB and run only on small tables.
+
+q010 had a task of 130 s, because a filter on `booked_at` left the estimate of 13 booking months although the selected files have 4. Partition columns are now narrowed
+by the selected files, so that its largest group is known to be oversized.

@@ -63,6 +63,9 @@ public final class CostModel {
   /** A group of this many times the limit is divided whatever its fraction of the rows. */
   private static final double UNCONDITIONAL_OVERSIZE_FACTOR = 32;
 
+  /** A group of this many times the limit is divided if the other groups need not be. */
+  private static final double SLOW_GROUP_FACTOR = 8;
+
   private final ClusterShape shape;
   private final boolean allowsBroadcast;
   private final long broadcastLimitBytes;
@@ -129,6 +132,11 @@ public final class CostModel {
                 >= Math.max(MIN_OVERSIZED_FRACTION, OVERSIZED_SLOT_SHARES / shape.slotCount()))
         || exceedsAnyTask(
             estimate.getLargestGroupFraction(keys, /* assumesSkew= */ true) * estimate.rowCount());
+  }
+
+  /** Returns whether a task with a group of {@code rowCount} rows runs far longer than others. */
+  public boolean delaysStage(double rowCount) {
+    return rowCount > SLOW_GROUP_FACTOR * maxGroupRowCount;
   }
 
   /** Returns whether {@code rowCount} rows are too many for one task in a cluster of any size. */

@@ -1,6 +1,7 @@
 package dev.waybill.sql.cost;
 
 import dev.waybill.common.error.WaybillException;
+import dev.waybill.common.type.Field;
 import dev.waybill.common.type.Type;
 import dev.waybill.common.vector.Batch;
 import dev.waybill.function.ExpressionCompiler;
@@ -69,7 +70,14 @@ record ScanFilterEstimator(
     Map<Column, ColumnEstimate> narrowedColumns = new HashMap<>();
     double rowCount = fileRowCount;
 
-    for (Column column : Expressions.findColumns(conjuncts)) {
+    // A condition on a time also narrows the partition columns that derive from it.
+    List<String> partitionNames = Lists.map(snapshot.schema().getPartitionFields(), Field::name);
+    for (Column column :
+        Lists.union(
+            Expressions.findColumns(conjuncts),
+            Lists.filter(
+                table.columns().keySet(),
+                other -> partitionNames.contains(columnNames.get(other.id()))))) {
       int fieldIndex = snapshot.schema().findFieldIndex(columnNames.get(column.id()));
       ColumnEstimate narrowed =
           narrowColumn(table.getColumn(column), files.computeBounds(fieldIndex));

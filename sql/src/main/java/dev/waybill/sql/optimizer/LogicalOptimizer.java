@@ -79,6 +79,15 @@ public final class LogicalOptimizer {
           plan -> JoinRangeDeriver.deriveRanges(plan, snapshots, optimizer.optionalPushdown));
     }
     List<TableEstimate> tables = TableEstimator.estimateTables(optimizer.plan, snapshots);
+    PlanNode estimatedPlan = optimizer.plan;
+    optimizer.applyRule(
+        QuerySettings.WINDOW_SPLITTING,
+        new FrequentKeySeparator(
+                snapshots, new Estimator(tables, costModel), costModel, optimizer.allocator)
+            ::separateKeys);
+    if (!optimizer.plan.equals(estimatedPlan)) {
+      tables = TableEstimator.estimateTables(optimizer.plan, snapshots);
+    }
     var estimator = new Estimator(tables, costModel);
     optimizer.plan = PythonCallIsolator.defineCalls(optimizer.plan, optimizer.definitions);
     optimizer.definitions.registerWith(estimator);
