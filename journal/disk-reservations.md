@@ -90,3 +90,10 @@ An independent test ran nine small nights with kills, pauses, drains, failovers 
 
 The probable cause is that the layouts of running queries are not checked against the ledger again when its capacity falls. Giving up a fill at its first such failure cut
 the first delay from 53 to 4.5 s in one run. It was not kept, because it might abandon buckets too early on 400 workers.
+
+## The last percent of a disk
+
+The whole **simulated** terabyte night, on disks of 1.8 lakes, filled one disk to 1.021. The first query may use full workers, so one owner wrote 16 more outputs of its
+buckets while others had room. Another worker had several unmeasured tasks queued, each of which wrote far more than its input. The tasks of a full owner now wait 2 s for
+thieves, which need 10% of free space instead of 20%, and an unmeasured task reserves four times its input. The fullest disk is then 0.967, and the night takes 526 s instead of
+516; the gains were not separated. That simulation takes five minutes, so CI runs a sample of its queries, and all 300 on eight workers.

@@ -81,9 +81,6 @@ final class SimulatedCluster {
   /** The running time that tasks report, which decides whether consumed shuffles are retained. */
   long reportedTaskMillis = 100;
 
-  /** The size that the maps of a wave report, from which the ledger extrapolates a layout. */
-  SyntheticQuery.Volume waveVolume = SyntheticQuery.Volume.LARGE;
-
   /** Whether tasks report their simulated durations instead. */
   boolean reportsSimulatedTimes;
 

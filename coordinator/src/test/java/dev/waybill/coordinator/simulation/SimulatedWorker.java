@@ -456,7 +456,7 @@ final class SimulatedWorker implements WorkerBackend {
     }
     SyntheticQuery.Volume volume =
         stage.output() instanceof StageOutput.Buckets
-            ? cluster.waveVolume
+            ? SyntheticQuery.Volume.LARGE
             : SyntheticQuery.getVolume(stage);
     int partitionCount = stage.output().partitionCount();
     return new TaskOutcome.Succeeded(

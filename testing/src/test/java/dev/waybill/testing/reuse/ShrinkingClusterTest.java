@@ -11,16 +11,17 @@ import dev.waybill.worker.WorkerServer;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** Three of four workers drain, and the disk of the last one cannot hold the buckets. */
+/** Three of four workers leave, and the disk of the last one cannot hold the buckets. */
 class ShrinkingClusterTest extends EventLakeFixture {
   private static final long DISK_BYTES = 4 << 20;
   private static final String QUERY =
       "SELECT max(n), sum(total) FROM (SELECT k, count(DISTINCT note) n, sum(v) total FROM wide GROUP BY k)";
 
-  @Test
-  void readsTheRestFromTheStoreWithoutAScan() {
+  @BeforeEach
+  void startSmallWorkers() {
     for (int index = 0; index < 4; index++) {
       reference
           .getDatabase()
@@ -33,7 +34,20 @@ class ShrinkingClusterTest extends EventLakeFixture {
     for (int index = 0; index < 4; index++) {
       cluster.addWorker(1, 512L << 20, new MemoryPool(128 << 20, 1), List.of(), DISK_BYTES);
     }
-    assertThat(countShuffledRows(runStoringQueries())).isPositive();
+  }
+
+  @Test
+  void runsWithoutBucketsThatMayNotBeStored() {
+    runQueries(/* isStored= */ false);
+    cluster.getWorkers().subList(1, 4).forEach(cluster::removeWorker);
+
+    assertThat(countShuffledRows(runQueries(/* isStored= */ false))).isPositive();
+    assertThat(directory.resolve("cluster/store").resolve(StoredGroup.DIRECTORY)).doesNotExist();
+  }
+
+  @Test
+  void readsTheRestFromTheStoreWithoutAScan() {
+    assertThat(countShuffledRows(runQueries(/* isStored= */ true))).isPositive();
 
     List<WorkerServer> leavingWorkers = cluster.getWorkers().subList(1, 4);
     leavingWorkers.stream()
@@ -42,8 +56,8 @@ class ShrinkingClusterTest extends EventLakeFixture {
         .forEach(CompletableFuture::join);
     leavingWorkers.forEach(cluster::removeWorker);
 
-    assertThat(countShuffledRows(runStoringQueries())).isZero();
-    assertThat(countShuffledRows(runStoringQueries())).isZero();
+    assertThat(countShuffledRows(runQueries(/* isStored= */ true))).isZero();
+    assertThat(countShuffledRows(runQueries(/* isStored= */ true))).isZero();
     assertThat(
             ObjectStores.open(directory.resolve("cluster/store").toString())
                 .listObjects(StoredGroup.DIRECTORY)
@@ -53,10 +67,12 @@ class ShrinkingClusterTest extends EventLakeFixture {
         .isGreaterThan(DISK_BYTES);
   }
 
-  private RunInfo runStoringQueries() {
+  private RunInfo runQueries(boolean isStored) {
     return awaitAndCompare(
         submitQueries(
-            Map.of("reuse.store_buckets", "true", "shuffle.partitions", "16"), QUERY, QUERY),
+            Map.of("reuse.store_buckets", Boolean.toString(isStored), "shuffle.partitions", "16"),
+            QUERY,
+            QUERY),
         QUERY,
         QUERY);
   }

@@ -2,13 +2,11 @@ package dev.waybill.coordinator.scheduler.execution;
 
 import com.google.common.collect.HashBasedTable;
 import com.google.common.collect.HashMultiset;
-import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.Multiset;
 import com.google.common.collect.SetMultimap;
 import com.google.common.collect.Table;
 import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.error.WaybillException;
-import dev.waybill.common.setting.QuerySettings;
 import dev.waybill.common.setting.QuerySettings.Policy;
 import dev.waybill.coordinator.cluster.Metric;
 import dev.waybill.coordinator.planning.PlannedStage;
@@ -29,7 +27,6 @@ import dev.waybill.plan.bucket.PlacedRange;
 import dev.waybill.plan.node.BucketSource;
 import dev.waybill.plan.stage.StageOutput;
 import dev.waybill.sql.rewrite.Lists;
-import dev.waybill.storage.store.ObjectStores;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -39,7 +36,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.concurrent.TimeUnit;
 import java.util.function.LongConsumer;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
@@ -60,11 +56,6 @@ import org.slf4j.LoggerFactory;
  */
 public final class BucketFills {
   private static final Logger LOGGER = LoggerFactory.getLogger(BucketFills.class);
-
-  /** How long queries are assumed to go on reading a layout. */
-  private static final double LAYOUT_LIFETIME_SECONDS = 1800;
-
-  private static final long READ_TIME_PRECISION_MILLIS = TimeUnit.HOURS.toMillis(1);
 
   /** A cache that loses a group more often than this does not keep its entries. */
   private static final int MAX_LOSS_COUNT = 2;
@@ -96,6 +87,7 @@ public final class BucketFills {
 
   private final LayoutLog log;
   private final BucketPins pins;
+  private final LayoutStorage storage;
   private final LayoutSweeper sweeper;
 
   private BucketDemands demands;
@@ -117,6 +109,7 @@ public final class BucketFills {
     this.stages = stages;
     log = new LayoutLog(context);
     pins = new BucketPins(log, workers);
+    storage = new LayoutStorage(context, workers, placement);
     sweeper = new LayoutSweeper(context);
     demands = new BucketDemands(log, placement);
   }
@@ -251,18 +244,13 @@ public final class BucketFills {
 
   private void planWaves() {
     List<QueryExecution> readers = stages.listBucketReaders();
-    SetMultimap<BucketLayout, Policy> policies = LinkedHashMultimap.create();
-    for (QueryExecution query : readers) {
-      Policy policy = query.getPlan().settings().get(QuerySettings.REUSE_STORE_BUCKETS);
-      for (PlannedStage stage : query.getPlan().stages()) {
-        stage.bucketSources().forEach(source -> policies.put(source.layout(), policy));
-      }
-    }
+    SetMultimap<BucketLayout, Policy> policies = LayoutStorage.collectPolicies(readers);
     Set<BucketLayout> layouts = new LinkedHashSet<>(policies.keySet());
     placement.updateWorkers();
     isOvercommitted = stages.disks.isOvercommitted();
-    layouts.forEach(layout -> recordRead(layout, policies.get(layout)));
-    sweeper.sweepLayouts(policies.keySet());
+    layouts.stream()
+        .filter(layout -> storage.recordRead(layout, policies.get(layout), isOvercommitted))
+        .forEach(pins::markChanged);
     if (workers.getWorkers().stream()
         .anyMatch(worker -> placement.isDraining(worker.getCacheId()))) {
       layouts.addAll(listLayoutsHeldBy(placement::isDraining));
@@ -274,6 +262,7 @@ public final class BucketFills {
     histories.rowKeySet().retainAll(layouts);
     demands = new BucketDemands(log, placement);
     readers.forEach(demands::addQuery);
+    sweeper.sweepLayouts(demands.readGroupIds);
     stages.getStages().stream()
         .filter(stage -> stage.plan.readsBuckets())
         .forEach(demands::blockTasks);
@@ -312,36 +301,6 @@ public final class BucketFills {
                     "The remaining caches cannot hold the buckets of " + layout.tableUri()));
       }
     }
-  }
-
-  /** Decides whether to store {@code layout}, whose readers have {@code policies}. */
-  private void recordRead(BucketLayout layout, Set<Policy> policies) {
-    if (log.getHolders(layout).isEmpty()) {
-      return;
-    }
-    if (!log.isStored(layout)
-        && (policies.contains(Policy.ALWAYS)
-            || (policies.contains(Policy.AUTO) && isWorthStoring(layout)))) {
-      LOGGER.info("Copying the buckets of {} to the store", layout.tableUri());
-      log.recordRead(layout, /* isStored= */ true);
-      pins.markChanged(layout);
-    } else if (context.getWallClockMillis() - log.getReadTimeMillis(layout)
-        > READ_TIME_PRECISION_MILLIS) {
-      log.recordRead(layout, log.isStored(layout));
-    }
-  }
-
-  /**
-   * An upload costs about as much as the scan after one loss (journal/stored-buckets.md). A
-   * directory is often on the workers' own disks, and ends with them. Any store can hold the
-   * buckets for which the caches have no room.
-   */
-  private boolean isWorthStoring(BucketLayout layout) {
-    return isOvercommitted
-        || (ObjectStores.isRemote(context.environment.store().getUri())
-            && (workers.getLossesPerSecond() * LAYOUT_LIFETIME_SECONDS >= 1
-                || isHeldBy(
-                    layout, id -> id > 0 && (placement.isLost(id) || placement.isDraining(id)))));
   }
 
   private void finishWave(Wave wave) {
@@ -490,12 +449,7 @@ public final class BucketFills {
         log.listLayouts(),
         layout ->
             (!log.isStored(layout) || demands.readGroupIds.containsKey(layout))
-                && isHeldBy(layout, isSelectedCache));
-  }
-
-  private boolean isHeldBy(BucketLayout layout, LongPredicate isSelectedCache) {
-    return log.getDistinctHolders(layout).stream()
-        .anyMatch(holders -> !holders.selectBuckets(isSelectedCache).isEmpty());
+                && log.isHeldBy(layout, isSelectedCache));
   }
 
   private GroupHistory getHistory(BucketLayout layout, FileGroup group) {

@@ -8,6 +8,7 @@ import dev.waybill.coordinator.state.LoggedBuckets;
 import dev.waybill.plan.bucket.BucketLayout;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongPredicate;
 
 /** Reads and changes the {@link LoggedBuckets} of this build. */
 final class LayoutLog {
@@ -41,6 +42,11 @@ final class LayoutLog {
 
   boolean isOnWorkers(BucketLayout layout) {
     return logged.isOnWorkers(layout, buildId);
+  }
+
+  boolean isHeldBy(BucketLayout layout, LongPredicate isSelectedCache) {
+    return getDistinctHolders(layout).stream()
+        .anyMatch(holders -> !holders.selectBuckets(isSelectedCache).isEmpty());
   }
 
   long getReadTimeMillis(BucketLayout layout) {

@@ -52,6 +52,7 @@ final class LayoutSweeper {
   private final SchedulerContext context;
   private final LayoutLog log;
   private Set<StoredGroup> previousGroups = Set.of();
+  private Map<BucketLayout, Set<String>> readGroupIds = Map.of();
   private long nextSweepMillis;
   private long nextListingMillis = LISTING_INTERVAL_MILLIS;
   private long nextSourceCheckMillis;
@@ -62,15 +63,17 @@ final class LayoutSweeper {
     log = new LayoutLog(context);
   }
 
-  /** {@code readLayouts} are those of the running queries, which stay. */
-  void sweepLayouts(Set<BucketLayout> readLayouts) {
+  /** {@code readGroupIds} are the groups of the running queries, which stay. */
+  void sweepLayouts(Map<BucketLayout, Set<String>> readGroupIds) {
+    this.readGroupIds = readGroupIds;
     long nowMillis = context.getTickMillis();
     if (nowMillis < nextSweepMillis) {
       return;
     }
     nextSweepMillis = nowMillis + SWEEP_INTERVAL_MILLIS;
     Set<StoredGroup> earlierGroups = Sets.union(previousGroups, collectStoredGroups());
-    removeUnreadLayouts(Lists.filter(log.listLayouts(), layout -> !readLayouts.contains(layout)));
+    removeUnreadLayouts(
+        Lists.filter(log.listLayouts(), layout -> !readGroupIds.containsKey(layout)));
     Set<StoredGroup> groups = collectStoredGroups();
     if (!isDeleting) {
       boolean hasRemovedGroup = !groups.containsAll(earlierGroups);
@@ -148,7 +151,11 @@ final class LayoutSweeper {
     for (BucketLayout layout : log.listLayouts()) {
       Map<String, BucketHolders> holders = log.getHolders(layout);
       Map<String, BucketHolders> remaining =
-          Maps.filterKeys(holders, groupId -> !groups.contains(getGroup(layout, groupId)));
+          Maps.filterKeys(
+              holders,
+              groupId ->
+                  !groups.contains(getGroup(layout, groupId))
+                      || readGroupIds.getOrDefault(layout, Set.of()).contains(groupId));
       if (remaining.size() < holders.size()) {
         log.replaceHolders(layout, remaining);
       }
