@@ -41,3 +41,18 @@ links cost two thirds of the sort that they replace, since the sort was already 
 
 I expected three times that. Most long scans have no date condition, or also return its column. The same run had a vectorized kernel for
 adding a constant interval, which is part of the filters' gain. The largest gain was elsewhere, in [identifiers](identifier-codes.md).
+
+## Decoding the pages of a part
+
+On 32 hosts, ordering buckets was 7.4% of the workers' time, and its loads of page headers were among the largest items. A wave's pages have a few hundred
+rows, and each column was found by skipping all earlier ones, with a cache miss for each. `PageColumns` keeps its position in every page, and combines pages into full
+batches. Nanoseconds per row to order and decode 1.3 million rows of nine columns, in two alternated runs:
+
+| Rows per page | Without | With |
+|---|---|---|
+| 100 | 93, 88 | 57, 46 |
+| 300 | 61, 54 | 48, 33 |
+| 1,500 | 33, 36 | 32, 25 |
+
+Reading four slices' frames with one call was only estimated. From the page cache, 8 KiB take 0.28 ns per byte and 32 KiB 0.20, and the later slices would
+miss the processor cache.

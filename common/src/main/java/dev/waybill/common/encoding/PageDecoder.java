@@ -95,6 +95,13 @@ public final class PageDecoder {
     }
   }
 
+  /** Appends all rows of the column at {@code columnOffset} of a page to the only column. */
+  void appendOnlyColumn(byte[] data, int columnOffset, int pageRowCount) {
+    stringBytes = 0;
+    appendColumn(0, data, columnOffset, pageRowCount, 0, pageRowCount);
+    rowCount += pageRowCount;
+  }
+
   private void appendColumn(
       int index, byte[] data, int offset, int pageRowCount, int start, int count) {
     ColumnDecoder decoder = columnDecoders[index];

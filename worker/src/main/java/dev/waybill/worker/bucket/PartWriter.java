@@ -1,5 +1,6 @@
 package dev.waybill.worker.bucket;
 
+import dev.waybill.common.encoding.PageColumns;
 import dev.waybill.common.encoding.PageDecoder;
 import dev.waybill.common.encoding.PageEncoder;
 import dev.waybill.common.io.ByteOutput;
@@ -21,7 +22,6 @@ import dev.waybill.plan.bucket.BucketLayout;
 import dev.waybill.storage.cache.EntryWriter;
 import java.util.Arrays;
 import java.util.List;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -54,6 +54,7 @@ final class PartWriter {
   private long minimum;
 
   private long maximum;
+  private int decodedRowCount;
   private int[] rangeIndexes = new int[0];
   private int[] rangeOffsets = new int[0];
   private int[] sortedRows = new int[0];
@@ -64,10 +65,7 @@ final class PartWriter {
     types = layout.columns().stream().map(Field::type).toList();
     hasher = new RowHasher(types.subList(0, layout.keyCount()), RowHasher.SHUFFLE_SEED);
     keyDecoder = new PageDecoder(types.subList(0, layout.keyCount()));
-    columnDecoders =
-        IntStream.range(0, types.size())
-            .mapToObj(index -> new PageDecoder(List.of(types.get(index)), List.of(index)))
-            .toList();
+    columnDecoders = types.stream().map(type -> new PageDecoder(List.of(type))).toList();
     var longColumn = new AdaptiveColumnBuilder(Type.BIGINT);
     columns =
         types.stream()
@@ -82,9 +80,10 @@ final class PartWriter {
   /** Writes to the non-null elements of {@code entries}, which has one per bucket. */
   void writePart(List<byte[]> pages, List<@Nullable EntryWriter> entries) {
     sortRows(pages, entries.size() * layout.sliceCount());
+    var pageColumns = new PageColumns(pages);
     @Nullable LongVector[] bounds = new LongVector[types.size()];
     for (int columnIndex = 0; columnIndex < types.size(); columnIndex++) {
-      Vector column = decodeColumn(pages, columnIndex);
+      Vector column = decodeNextColumn(pageColumns, columnIndex);
       bounds[columnIndex] =
           minimum <= maximum ? new LongVector(new long[] {minimum, maximum}, null) : null;
       for (int index = 0; index < entries.size(); index++) {
@@ -102,11 +101,11 @@ final class PartWriter {
     }
   }
 
-  private boolean tryExtendBounds(Vector page, int rowCount) {
+  private void extendBounds(Vector page, int rowCount) {
     if (!(page instanceof LongVector longs) || page.nulls() != null) {
       minimum = Long.MAX_VALUE;
       maximum = Long.MIN_VALUE;
-      return false;
+      return;
     }
     long[] values = longs.values();
     long low = minimum;
@@ -117,7 +116,6 @@ final class PartWriter {
     }
     minimum = low;
     maximum = high;
-    return true;
   }
 
   private void writeFooter(@Nullable LongVector[] bounds, int firstSliceIndex, EntryWriter entry) {
@@ -165,22 +163,24 @@ final class PartWriter {
     }
   }
 
-  private Vector decodeColumn(List<byte[]> pages, int columnIndex) {
+  private Vector decodeNextColumn(PageColumns pages, int columnIndex) {
     AdaptiveColumnBuilder column = columns.get(columnIndex);
     column.reset();
-    int rowCount = 0;
+    decodedRowCount = 0;
     minimum = Long.MAX_VALUE;
     maximum = Long.MIN_VALUE;
-    boolean hasBounds = true;
-    for (byte[] page : pages) {
-      Batch batch = columnDecoders.get(columnIndex).decodePage(page, 0);
-      rowCount += batch.rowCount();
-      column.appendRows(batch.getColumn(0), batch.rowCount(), rowCount);
-      hasBounds = hasBounds && tryExtendBounds(batch.getColumn(0), batch.rowCount());
-    }
+    pages.decodeNextColumn(
+        columnDecoders.get(columnIndex),
+        batch -> {
+          if (decodedRowCount == 0 || minimum <= maximum) {
+            extendBounds(batch.getColumn(0), batch.rowCount());
+          }
+          decodedRowCount += batch.rowCount();
+          column.appendRows(batch.getColumn(0), batch.rowCount(), decodedRowCount);
+        });
     Vector values = column.build();
     return values instanceof DictionaryVector encoded
-        ? clearUnusedEntries(encoded, rowCount)
+        ? clearUnusedEntries(encoded, decodedRowCount)
         : values;
   }
 
