@@ -1,5 +1,7 @@
 package dev.waybill.coordinator.scheduler.execution;
 
+import dev.waybill.coordinator.scheduler.stage.StageConsumer;
+import dev.waybill.coordinator.scheduler.stage.StageState;
 import com.google.common.primitives.Longs;
 import dev.waybill.common.error.WaybillException;
 import dev.waybill.common.setting.QuerySettings.Policy;
@@ -27,9 +29,7 @@ import org.slf4j.LoggerFactory;
  * Decides when the writers of a stage copy their outputs to the store, and deletes those copies.
  *
  * <p>While outputs exist only on their writers, the stage accumulates the time that losses are
- * expected to cost. When that reaches the cost of the upload, each writer uploads its new outputs
- * as one object. So a cluster without losses uploads nothing, a long stage is saved in increments,
- * and uploads cost at most the expected cost of the losses. A draining worker uploads all needed
+ * expected to cost. When that time, or the one until the end of its query's running stages, reaches the cost of the upload, each writer uploads its new outputs as one object. So a cluster without losses uploads nothing, and a long stage is saved in increments. A draining worker uploads all needed
  * outputs, whose readers then use the store.
  */
 public final class OutputUploads {
@@ -43,6 +43,9 @@ public final class OutputUploads {
   // The processor time of an upload, on both ends (journal/shuffle-recovery.md).
   private static final double OBJECT_NANOS = 5e6;
   private static final double NANOS_PER_BYTE = 20;
+
+  /** The first tasks of a stage say little about its end. */
+  private static final double MAX_EXTRAPOLATION_FACTOR = 4;
 
   /** The time from a loss to the start of the recomputation, and from its end to the readers. */
   private static final double REPAIR_LATENCY_NANOS = 1e9;
@@ -67,14 +70,12 @@ public final class OutputUploads {
     if (nowMillis % INTERVAL_MILLIS != 0) {
       return;
     }
-    for (StageExecution stage : stages.getStages()) {
-      if (hasUploadCandidates(stage) && isUploadDue(stage)) {
-        riskNanosByStageId.remove(stage.id);
-        requestUploads(
-            stage,
-            id ->
-                workers.findWorker(id) != null
-                    && !Objects.requireNonNull(workers.findWorker(id)).isSuspect(nowMillis));
+    for (QueryExecution query : stages.getQueries()) {
+      for (StageConsumer consumer : query.getConsumers()) {
+        if (hasUploadCandidates(consumer.stage) && isUploadDue(consumer.stage, query)) {
+          riskNanosByStageId.remove(consumer.stage.id);
+          requestUploads(consumer.stage, this::isTrusted);
+        }
       }
     }
   }
@@ -144,17 +145,38 @@ public final class OutputUploads {
         && stage.outputs.countUploadCandidates() > 0;
   }
 
-  private boolean isUploadDue(StageExecution stage) {
+  private boolean isTrusted(int workerId) {
+    WorkerState worker = workers.findWorker(workerId);
+    return worker != null && !worker.isSuspect(context.getTickMillis());
+  }
+
+  private boolean isUploadDue(StageExecution stage, QueryExecution query) {
     if (stage.uploadPolicy == Policy.ALWAYS || workers.getLossesPerSecond() == 0) {
       return stage.uploadPolicy == Policy.ALWAYS;
     }
     int outputCount = stage.outputs.countUploadCandidates();
     int writerCount = Math.min(outputCount, workers.getWorkers().size());
     double lossCount = workers.getLossesPerWorkerSecond() * writerCount * INTERVAL_MILLIS / 1000;
-    double lossNanos =
-        getMeanTaskNanos(stage) * outputCount / writerCount + estimateIndirectNanos(stage);
-    return riskNanosByStageId.merge(stage.id, lossCount * lossNanos, Double::sum)
-        >= OBJECT_NANOS * writerCount + NANOS_PER_BYTE * getMeanOutputBytes(stage) * outputCount;
+    double lossNanos = getMeanTaskNanos(stage) * outputCount / writerCount + estimateIndirectNanos(stage);
+    double riskNanos = riskNanosByStageId.merge(stage.id, lossCount * lossNanos, Double::sum);
+    double objectNanos = OBJECT_NANOS * writerCount;
+    double uploadNanos = objectNanos + NANOS_PER_BYTE * getMeanOutputBytes(stage) * outputCount;
+    double futureRiskNanos = lossCount * lossNanos * estimateRemainingMillis(query) / INTERVAL_MILLIS;
+    return riskNanos >= objectNanos && Math.max(riskNanos, futureRiskNanos) >= uploadNanos;
+  }
+
+  /** Returns the time until the running stages of {@code query} end, if they keep their speed. */
+  private static double estimateRemainingMillis(QueryExecution query) {
+    double maxMillis = 0;
+    for (StageConsumer consumer : query.getConsumers()) {
+      StageExecution stage = consumer.stage;
+      double doneCount = stage.outputs.getOutputCount();
+      if (stage.getState() == StageState.RUNNING && !stage.isRepairing() && doneCount > 0) {
+        double remainingRatio = (stage.outputs.getTaskCount() - doneCount) / doneCount;
+        maxMillis = Math.max(maxMillis, (double) stage.getMillisInState() * Math.min(MAX_EXTRAPOLATION_FACTOR, remainingRatio));
+      }
+    }
+    return maxMillis;
   }
 
   /**
