@@ -1,5 +1,8 @@
 package dev.waybill.worker;
 
+import dev.waybill.common.error.ErrorCode;
+import dev.waybill.storage.store.ObjectStores;
+import dev.waybill.common.error.WaybillException;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.ByteString;
@@ -195,6 +198,10 @@ final class TaskRunner implements WorkerBackend, AutoCloseable {
   @Override
   public CompletableFuture<Long> uploadOutputs(
       StageId shuffleId, int[] mapIndexes, int[] attempts, double value) {
+    // A directory store may share the disk, and then the copy would take the space of needed files.
+    if (!ObjectStores.isRemote(environment.store().getUri()) && environment.directories().isSpaceLow()) {
+      return CompletableFuture.failedFuture(new WaybillException(ErrorCode.DISK_FULL, "No copy is written beside a low disk"));
+    }
     return outputUploader.uploadOutputs(
         OutputSet.of(getIncarnation(), shuffleId, mapIndexes, attempts), value);
   }

@@ -351,7 +351,7 @@ public final class Scheduler implements ConnectionListener {
         boolean startsDraining =
             heartbeat.getIsDraining() && !worker.getHeartbeat().getIsDraining();
         workers.handleHeartbeat(
-            channel, worker, heartbeat, heartbeat.getIsDraining() && tryDrain(worker));
+            channel, worker, heartbeat, heartbeat.getIsDraining() && isUnused(worker));
         if (startsDraining) {
           balancer.withdrawQueuedTasks(worker);
         }
@@ -368,10 +368,9 @@ public final class Scheduler implements ConnectionListener {
     }
   }
 
-  /** Moves the outputs of {@code worker}, and returns whether it can leave without a loss. */
-  private boolean tryDrain(WorkerState worker) {
-    return stages.uploads.drainOutputs(worker)
-        && worker.getAttemptCount() == 0
+  /** Returns whether {@code worker} can leave without causing recomputation. */
+ private boolean isUnused(WorkerState worker) {
+    return worker.getAttemptCount() == 0 && stages.uploads.isDrained(worker)
         && !stages.fills.holdsMovableBuckets(worker);
   }
 

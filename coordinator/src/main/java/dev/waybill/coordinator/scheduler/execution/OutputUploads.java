@@ -1,5 +1,6 @@
 package dev.waybill.coordinator.scheduler.execution;
 
+import dev.waybill.coordinator.scheduler.stage.Attempt;
 import dev.waybill.coordinator.scheduler.stage.StageConsumer;
 import dev.waybill.coordinator.scheduler.stage.StageState;
 import com.google.common.primitives.Longs;
@@ -55,6 +56,7 @@ public final class OutputUploads {
   private final StageScheduler stages;
   private final Map<StageId, Double> riskNanosByStageId = new HashMap<>();
   private final Set<StageId> uploadedStageIds = new HashSet<>();
+ private final Set<Integer> drainedWorkerIds = new HashSet<>();
 
   OutputUploads(SchedulerContext context, WorkerRegistry workers, StageScheduler stages) {
     this.context = context;
@@ -70,7 +72,8 @@ public final class OutputUploads {
     if (nowMillis % INTERVAL_MILLIS != 0) {
       return;
     }
-    for (QueryExecution query : stages.getQueries()) {
+    drainOutputs();
+for (QueryExecution query : stages.getQueries()) {
       for (StageConsumer consumer : query.getConsumers()) {
         if (hasUploadCandidates(consumer.stage) && isUploadDue(consumer.stage, query)) {
           riskNanosByStageId.remove(consumer.stage.id);
@@ -80,23 +83,9 @@ public final class OutputUploads {
     }
   }
 
-  /**
-   * Moves the needed outputs of a draining {@code worker} to the store. Returns whether it holds
-   * none, and no attempt may still be reading those that have moved.
-   */
-  public boolean drainOutputs(WorkerState worker) {
-    IntPredicate isDraining = id -> id == worker.getId();
-    boolean isDrained = true;
-    for (StageExecution stage : stages.getStages()) {
-      if (stage.getState().isNeeded() && !stage.plan.writesResult()) {
-        if (hasUploadCandidates(stage) && worker.findAttachedChannel() != null) {
-          requestUploads(stage, isDraining);
-        }
-        stage.moveOutputsToStore(isDraining);
-        isDrained = isDrained && !stage.outputs.hasOutputOn(worker.getId());
-      }
-    }
-    return isDrained && stages.getStages().stream().noneMatch(stage -> mayReadFrom(stage, worker));
+  /** Returns whether a draining worker without attempts has no output that a task needs or reads. */
+  public boolean isDrained(WorkerState worker) {
+    return drainedWorkerIds.contains(worker.getId()) || stages.getStages().isEmpty();
   }
 
   public void handleReply(WorkerState worker, OutputUpload reply) {
@@ -107,9 +96,7 @@ public final class OutputUploads {
       deleteDirectory(stageId);
     } else {
       stage.outputs.acceptUpload(worker.getId(), reply);
-      if (worker.getHeartbeat().getIsDraining()) {
-        stage.moveOutputsToStore(id -> id == worker.getId());
-      }
+      
     }
   }
 
@@ -121,13 +108,37 @@ public final class OutputUploads {
     }
   }
 
-  private static boolean mayReadFrom(StageExecution reader, WorkerState worker) {
-    return reader.inputs.stream()
-        .anyMatch(input ->
-            input.outputs.wasWithheldSince(worker.getId(), 0)
-                && reader.tasks.getAttempts().stream()
-                    .anyMatch(attempt ->
-                        input.outputs.wasWithheldSince(worker.getId(), attempt.launchMillis())));
+  /** One pass serves all draining workers, so its cost does not grow with their number. */
+  private void drainOutputs() {
+    Set<Integer> drainingIds = new HashSet<>();
+    drainedWorkerIds.clear();
+    for (WorkerState worker : workers.getWorkers()) {
+      if (worker.getHeartbeat().getIsDraining() && worker.findAttachedChannel() != null) {
+        drainingIds.add(worker.getId());
+        if (worker.getAttemptCount() == 0) {
+          drainedWorkerIds.add(worker.getId());
+        }
+      }
+    }
+    if (drainingIds.isEmpty()) {
+      return;
+    }
+    for (StageExecution stage : stages.getStages()) {
+      if (stage.getState().isNeeded() && !stage.plan.writesResult()) {
+        if (hasUploadCandidates(stage)) {
+          requestUploads(stage, drainingIds::contains);
+        }
+        stage.moveOutputsToStore(drainingIds::contains);
+        stage.outputs.streamHolderIds().forEach(drainedWorkerIds::remove);
+      }
+    }
+    stages.getStages().forEach(this::retainSources);
+  }
+
+  /** An attempt may be in the middle of a slice of an output that has since moved. */
+  private void retainSources(StageExecution reader) {
+    reader.tasks.getAttempts().stream().mapToLong(Attempt::launchMillis).min().ifPresent(launchMillis ->
+        drainedWorkerIds.removeIf(id -> reader.inputs.stream().anyMatch(input -> input.outputs.wasWithheldSince(id, launchMillis))));
   }
 
   /**

@@ -1,5 +1,6 @@
 package dev.waybill.coordinator.scheduler.execution;
 
+import dev.waybill.coordinator.scheduler.stage.StageRecords;
 import dev.waybill.common.error.WaybillException;
 import dev.waybill.common.id.QueryId;
 import dev.waybill.common.setting.QuerySettings;
@@ -320,9 +321,7 @@ public final class QueryExecution implements ConsumingQuery {
     context.appendRecord(
         LogRecord.newBuilder()
             .setStageSealed(
-                consumer
-                    .stage
-                    .createSealRecord()
+                StageRecords.createRecord(consumer.stage)
                     .setQueryId(queryId.value())
                     .setSummary(consumer.createSummary(context.getWallClockMillis()))));
   }

@@ -1,5 +1,6 @@
 package dev.waybill.coordinator.scheduler.execution;
 
+import dev.waybill.coordinator.scheduler.stage.StageRecords;
 import dev.waybill.coordinator.cluster.Metric;
 import dev.waybill.coordinator.planning.ExecutablePlan;
 import dev.waybill.coordinator.planning.PlannedStage;
@@ -135,13 +136,9 @@ final class QueryStages {
     StageExecution stage = addStage(stageId, planned, record.getLayout());
     bindStage(planned, stage, record.getSummary());
     if (table == null) {
-      stage.restoreCheckpoint(record);
+      StageRecords.restoreCheckpoint(stage, record, workers);
     } else {
-      stage.restoreOutputs(record, table);
-      stage.discardOutputs(
-          IntStream.range(0, table.getMapCount())
-              .filter(index -> !table.getWorker(index).isStoreHolder())
-              .filter(index -> workers.findWorker(table.getWorker(index).workerId()) == null));
+      StageRecords.restoreTable(stage, record, table, workers);
     }
   }
 

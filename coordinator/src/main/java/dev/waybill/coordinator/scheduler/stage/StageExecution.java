@@ -72,8 +72,8 @@ public final class StageExecution {
   private final SchedulerContext context;
   private final WorkerRegistry workers;
   private final TaskLauncher launcher;
-  private final StageLayout layoutRecord;
-  private final long layoutChecksum;
+  final StageLayout layoutRecord;
+  final long layoutChecksum;
   private final CheckpointSchedule checkpoints;
   private final StageInputs inputState;
   private final Set<StageConsumer> consumers = new LinkedHashSet<>();
@@ -86,10 +86,10 @@ public final class StageExecution {
   private @Nullable StageSeal seal;
 
   /** Null without a row limit, and once the stage has completed. */
-  private @Nullable RowLimit rowLimit;
+  @Nullable RowLimit rowLimit;
 
   /** Describes the values of all outputs. Null until a task has succeeded. */
-  private @Nullable ByteString outputSummary;
+  @Nullable ByteString outputSummary;
 
   /** The number of stages that have this one as an input and are not removed. */
   private int readerCount;
@@ -242,48 +242,7 @@ public final class StageExecution {
     activeConsumers.forEach(consumer -> consumer.query.fail(error));
   }
 
-  /** Makes every task done, with the outputs of a logged table. */
-  public void restoreOutputs(SealRecord record, LocationTable table) {
-    restoreSummaries(record);
-    rowLimit = null;
-    outputs.truncateTasks(table.getMapCount());
-    outputs.restoreTable(table);
-    IntStream.range(0, layout.getTaskCount()).forEach(tasks::removeTask);
-  }
-
-  /** Makes the tasks done whose logged outputs are on registered workers. */
-  public void restoreCheckpoint(SealRecord record) {
-    restoreSummaries(record);
-    outputs.restoreCheckpoint(record.getCheckpoint(), workers::findWorker);
-    IntStream.range(0, layout.getTaskCount()).filter(outputs::hasOutput).forEach(tasks::removeTask);
-  }
-
-  private void restoreSummaries(SealRecord record) {
-    if (layoutChecksum != record.getLayoutChecksum()) {
-      throw new IllegalStateException("The tasks of stage " + id + " differ from the logged ones");
-    }
-    markUnusedFiles();
-    outputSummary = record.getOutputSummary();
-    counters.restoreTotals(record);
-  }
-
-  /**
-   * Returns the part of a consumer's record that describes the published stage or its checkpoint.
-   */
-  public SealRecord.Builder createSealRecord() {
-    SealRecord.Builder record =
-        SealRecord.newBuilder()
-            .setLayout(layoutRecord)
-            .setLayoutChecksum(layoutChecksum)
-            .setOutputSummary(getOutputSummary())
-            .setTaskNanos(counters.getTaskNanos());
-    // The frame never changes, so the records of all consumers share it.
-    return outputs.hasPublishedVersion()
-        ? record.setLocationTable(
-            UnsafeByteOperations.unsafeWrap(outputs.getPublishedTable().snapshot().frame()))
-        : record.setCheckpoint(
-            outputs.createCheckpoint().setCountedTasks(counters.encodeCountedTasks()));
-  }
+  
 
   /** Accepts the output of {@code attempt}, and ends all attempts of its task. */
   public void acceptAttempt(Attempt attempt, TaskReport.Success success) {
@@ -413,10 +372,16 @@ public final class StageExecution {
     return state == StageState.SUSPENDED;
   }
 
-  /** Deletes the outputs of a suspended stage, and what its unfinished attempts have written. */
+  /** Deletes the files of a suspended stage on the workers. Its query keeps the copies in the store. */
   public void releaseOutputs() {
     outputs.forgetWithheldOutputs();
-    if (discardOutputs(IntStream.range(0, outputs.getTaskCount())) > 0 || mayHavePartialOutputs) {
+    boolean hasFiles = mayHavePartialOutputs || outputs.streamHolderIds().anyMatch(holderId -> holderId > 0);
+    if (consumers.isEmpty()) {
+      discardOutputs(IntStream.range(0, outputs.getTaskCount()));
+    } else {
+      removeHolders(holderId -> holderId > 0);
+    }
+    if (hasFiles) {
       mayHavePartialOutputs = false;
       mayHaveUnusedFiles = false;
       workers.forEachChannel(channel -> channel.releaseStage(id));

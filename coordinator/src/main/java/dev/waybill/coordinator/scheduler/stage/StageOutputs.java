@@ -279,6 +279,11 @@ public final class StageOutputs {
             index -> writers[index] != null && isSelectedWorkerId.test(writers[index].workerId()));
   }
 
+  /** Returns the worker id of each output. */
+  public IntStream streamHolderIds() {
+    return Arrays.stream(writers).filter(Objects::nonNull).mapToInt(WorkerEntry::workerId);
+  }
+
   public boolean hasOutputOn(int workerId) {
     return findOutputsOn(workerId).findAny().isPresent();
   }
