@@ -38,7 +38,10 @@ public final class OutputUploads {
   private static final long INTERVAL_MILLIS = 500;
   private static final long SWEEP_INTERVAL_MILLIS = TimeUnit.MINUTES.toMillis(5);
 
-  /** A new leader has restored its queries by then. */
+  /** A pass for draining workers visits every task, so its interval grows with them. */
+ private static final long DRAIN_TASKS_PER_MILLISECOND = 500;
+
+ /** A new leader has restored its queries by then. */
   private static final long FIRST_SWEEP_MILLIS = 20_000;
 
   // The processor time of an upload, on both ends (journal/shuffle-recovery.md).
@@ -57,6 +60,7 @@ public final class OutputUploads {
   private final Map<StageId, Double> riskNanosByStageId = new HashMap<>();
   private final Set<StageId> uploadedStageIds = new HashSet<>();
  private final Set<Integer> drainedWorkerIds = new HashSet<>();
+ private long nextDrainMillis;
 
   OutputUploads(SchedulerContext context, WorkerRegistry workers, StageScheduler stages) {
     this.context = context;
@@ -69,11 +73,13 @@ public final class OutputUploads {
     if (nowMillis % SWEEP_INTERVAL_MILLIS == FIRST_SWEEP_MILLIS) {
       sweepDirectories();
     }
+    if (nowMillis >= nextDrainMillis) {
+      drainOutputs();
+    }
     if (nowMillis % INTERVAL_MILLIS != 0) {
       return;
     }
-    drainOutputs();
-for (QueryExecution query : stages.getQueries()) {
+    for (QueryExecution query : stages.getQueries()) {
       for (StageConsumer consumer : query.getConsumers()) {
         if (hasUploadCandidates(consumer.stage) && isUploadDue(consumer.stage, query)) {
           riskNanosByStageId.remove(consumer.stage.id);
@@ -133,6 +139,8 @@ for (QueryExecution query : stages.getQueries()) {
       }
     }
     stages.getStages().forEach(this::retainSources);
+    long taskCount = stages.getStages().stream().mapToLong(stage -> stage.outputs.getTaskCount()).sum();
+    nextDrainMillis = context.getTickMillis() + Math.min(INTERVAL_MILLIS, taskCount / DRAIN_TASKS_PER_MILLISECOND);
   }
 
   /** An attempt may be in the middle of a slice of an output that has since moved. */
