@@ -1,11 +1,10 @@
 package dev.waybill.worker;
 
-import dev.waybill.common.error.ErrorCode;
-import dev.waybill.storage.store.ObjectStores;
-import dev.waybill.common.error.WaybillException;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.ByteString;
+import dev.waybill.common.error.ErrorCode;
+import dev.waybill.common.error.WaybillException;
 import dev.waybill.common.memory.MemoryPool;
 import dev.waybill.common.thread.ThreadPools;
 import dev.waybill.metadata.FetchActivity;
@@ -35,6 +34,7 @@ import dev.waybill.shuffle.SourceWaitPolicy;
 import dev.waybill.shuffle.output.OutputSet;
 import dev.waybill.storage.store.MountGuard;
 import dev.waybill.storage.store.ObjectStore;
+import dev.waybill.storage.store.ObjectStores;
 import dev.waybill.storage.table.MetadataRequests;
 import dev.waybill.worker.upload.OutputUploader;
 import dev.waybill.worker.upload.UploadedOutputs;
@@ -199,8 +199,10 @@ final class TaskRunner implements WorkerBackend, AutoCloseable {
   public CompletableFuture<Long> uploadOutputs(
       StageId shuffleId, int[] mapIndexes, int[] attempts, double value) {
     // A directory store may share the disk, and then the copy would take the space of needed files.
-    if (!ObjectStores.isRemote(environment.store().getUri()) && environment.directories().isSpaceLow()) {
-      return CompletableFuture.failedFuture(new WaybillException(ErrorCode.DISK_FULL, "No copy is written beside a low disk"));
+    if (!ObjectStores.isRemote(environment.store().getUri())
+        && environment.directories().isSpaceLow()) {
+      return CompletableFuture.failedFuture(
+          new WaybillException(ErrorCode.DISK_FULL, "No copy is written beside a low disk"));
     }
     return outputUploader.uploadOutputs(
         OutputSet.of(getIncarnation(), shuffleId, mapIndexes, attempts), value);

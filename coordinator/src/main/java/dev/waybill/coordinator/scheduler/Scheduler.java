@@ -369,8 +369,9 @@ public final class Scheduler implements ConnectionListener {
   }
 
   /** Returns whether {@code worker} can leave without causing recomputation. */
- private boolean isUnused(WorkerState worker) {
-    return worker.getAttemptCount() == 0 && stages.uploads.isDrained(worker)
+  private boolean isUnused(WorkerState worker) {
+    return worker.getAttemptCount() == 0
+        && stages.uploads.isDrained(worker)
         && !stages.fills.holdsMovableBuckets(worker);
   }
 

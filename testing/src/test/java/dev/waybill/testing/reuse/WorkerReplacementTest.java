@@ -22,9 +22,9 @@ class WorkerReplacementTest extends EventLakeFixture {
     SharedShuffleTest.AGGREGATE,
     "SELECT n, count(*), sum(v) FROM (SELECT k, count(DISTINCT note) n, sum(v) v FROM events JOIN keys USING (k) GROUP BY k) GROUP BY n"
   };
-  
-/** A run can end before the replacement affects it, and is then followed by another. */
- private static final int MAX_ROUND_COUNT = 100;
+
+  /** A run can end before the replacement affects it, and is then followed by another. */
+  private static final int MAX_ROUND_COUNT = 100;
 
   @ParameterizedTest
   @CsvSource({"true, false", "false, false", "auto, true"})

@@ -1,14 +1,14 @@
 package dev.waybill.coordinator.scheduler.execution;
 
-import dev.waybill.coordinator.scheduler.stage.Attempt;
-import dev.waybill.coordinator.scheduler.stage.StageConsumer;
-import dev.waybill.coordinator.scheduler.stage.StageState;
 import com.google.common.primitives.Longs;
 import dev.waybill.common.error.WaybillException;
 import dev.waybill.common.setting.QuerySettings.Policy;
 import dev.waybill.coordinator.cluster.Metric;
 import dev.waybill.coordinator.scheduler.context.SchedulerContext;
+import dev.waybill.coordinator.scheduler.stage.Attempt;
+import dev.waybill.coordinator.scheduler.stage.StageConsumer;
 import dev.waybill.coordinator.scheduler.stage.StageExecution;
+import dev.waybill.coordinator.scheduler.stage.StageState;
 import dev.waybill.coordinator.scheduler.worker.WorkerRegistry;
 import dev.waybill.coordinator.scheduler.worker.WorkerState;
 import dev.waybill.metadata.StageId;
@@ -30,8 +30,10 @@ import org.slf4j.LoggerFactory;
  * Decides when the writers of a stage copy their outputs to the store, and deletes those copies.
  *
  * <p>While outputs exist only on their writers, the stage accumulates the time that losses are
- * expected to cost. When that time, or the one until the end of its query's running stages, reaches the cost of the upload, each writer uploads its new outputs as one object. So a cluster without losses uploads nothing, and a long stage is saved in increments. A draining worker uploads all needed
- * outputs, whose readers then use the store.
+ * expected to cost. When that time, or the one until the end of its query's running stages, reaches
+ * the cost of the upload, each writer uploads its new outputs as one object. So a cluster without
+ * losses uploads nothing, and a long stage is saved in increments. A draining worker uploads all
+ * needed outputs, whose readers then use the store.
  */
 public final class OutputUploads {
   private static final Logger LOGGER = LoggerFactory.getLogger(OutputUploads.class);
@@ -39,14 +41,14 @@ public final class OutputUploads {
   private static final long SWEEP_INTERVAL_MILLIS = TimeUnit.MINUTES.toMillis(5);
 
   /** A pass for draining workers visits every task, so its interval grows with them. */
- private static final long DRAIN_TASKS_PER_MILLISECOND = 500;
+  private static final long DRAIN_TASKS_PER_MILLISECOND = 500;
 
- /** A new leader has restored its queries by then. */
+  /** A new leader has restored its queries by then. */
   private static final long FIRST_SWEEP_MILLIS = 20_000;
 
   // The processor time of an upload, on both ends (journal/shuffle-recovery.md).
   private static final double OBJECT_NANOS = 5e6;
-  private static final double NANOS_PER_BYTE = 20;
+  private static final double NANOS_PER_BYTE = 13;
 
   /** The first tasks of a stage say little about its end. */
   private static final double MAX_EXTRAPOLATION_FACTOR = 4;
@@ -59,8 +61,8 @@ public final class OutputUploads {
   private final StageScheduler stages;
   private final Map<StageId, Double> riskNanosByStageId = new HashMap<>();
   private final Set<StageId> uploadedStageIds = new HashSet<>();
- private final Set<Integer> drainedWorkerIds = new HashSet<>();
- private long nextDrainMillis;
+  private final Set<Integer> drainedWorkerIds = new HashSet<>();
+  private long nextDrainMillis;
 
   OutputUploads(SchedulerContext context, WorkerRegistry workers, StageScheduler stages) {
     this.context = context;
@@ -89,7 +91,9 @@ public final class OutputUploads {
     }
   }
 
-  /** Returns whether a draining worker without attempts has no output that a task needs or reads. */
+  /**
+   * Returns whether a draining worker without attempts has no output that a task needs or reads.
+   */
   public boolean isDrained(WorkerState worker) {
     return drainedWorkerIds.contains(worker.getId()) || stages.getStages().isEmpty();
   }
@@ -102,7 +106,6 @@ public final class OutputUploads {
       deleteDirectory(stageId);
     } else {
       stage.outputs.acceptUpload(worker.getId(), reply);
-      
     }
   }
 
@@ -139,14 +142,22 @@ public final class OutputUploads {
       }
     }
     stages.getStages().forEach(this::retainSources);
-    long taskCount = stages.getStages().stream().mapToLong(stage -> stage.outputs.getTaskCount()).sum();
-    nextDrainMillis = context.getTickMillis() + Math.min(INTERVAL_MILLIS, taskCount / DRAIN_TASKS_PER_MILLISECOND);
+    long taskCount =
+        stages.getStages().stream().mapToLong(stage -> stage.outputs.getTaskCount()).sum();
+    nextDrainMillis =
+        context.getTickMillis()
+            + Math.min(INTERVAL_MILLIS, taskCount / DRAIN_TASKS_PER_MILLISECOND);
   }
 
   /** An attempt may be in the middle of a slice of an output that has since moved. */
   private void retainSources(StageExecution reader) {
-    reader.tasks.getAttempts().stream().mapToLong(Attempt::launchMillis).min().ifPresent(launchMillis ->
-        drainedWorkerIds.removeIf(id -> reader.inputs.stream().anyMatch(input -> input.outputs.wasWithheldSince(id, launchMillis))));
+    reader.tasks.getAttempts().stream()
+        .mapToLong(Attempt::launchMillis)
+        .min()
+        .ifPresent(launchMillis ->
+            drainedWorkerIds.removeIf(id ->
+                reader.inputs.stream()
+                    .anyMatch(input -> input.outputs.wasWithheldSince(id, launchMillis))));
   }
 
   /**
@@ -176,11 +187,13 @@ public final class OutputUploads {
     int outputCount = stage.outputs.countUploadCandidates();
     int writerCount = Math.min(outputCount, workers.getWorkers().size());
     double lossCount = workers.getLossesPerWorkerSecond() * writerCount * INTERVAL_MILLIS / 1000;
-    double lossNanos = getMeanTaskNanos(stage) * outputCount / writerCount + estimateIndirectNanos(stage);
+    double lossNanos =
+        getMeanTaskNanos(stage) * outputCount / writerCount + estimateIndirectNanos(stage);
     double riskNanos = riskNanosByStageId.merge(stage.id, lossCount * lossNanos, Double::sum);
     double objectNanos = OBJECT_NANOS * writerCount;
     double uploadNanos = objectNanos + NANOS_PER_BYTE * getMeanOutputBytes(stage) * outputCount;
-    double futureRiskNanos = lossCount * lossNanos * estimateRemainingMillis(query) / INTERVAL_MILLIS;
+    double futureRiskNanos =
+        lossCount * lossNanos * estimateRemainingMillis(query) / INTERVAL_MILLIS;
     return riskNanos >= objectNanos && Math.max(riskNanos, futureRiskNanos) >= uploadNanos;
   }
 
@@ -192,7 +205,11 @@ public final class OutputUploads {
       double doneCount = stage.outputs.getOutputCount();
       if (stage.getState() == StageState.RUNNING && !stage.isRepairing() && doneCount > 0) {
         double remainingRatio = (stage.outputs.getTaskCount() - doneCount) / doneCount;
-        maxMillis = Math.max(maxMillis, (double) stage.getMillisInState() * Math.min(MAX_EXTRAPOLATION_FACTOR, remainingRatio));
+        maxMillis =
+            Math.max(
+                maxMillis,
+                (double) stage.getMillisInState()
+                    * Math.min(MAX_EXTRAPOLATION_FACTOR, remainingRatio));
       }
     }
     return maxMillis;

@@ -1,6 +1,5 @@
 package dev.waybill.coordinator.scheduler.execution;
 
-import dev.waybill.coordinator.scheduler.stage.StageRecords;
 import dev.waybill.common.error.WaybillException;
 import dev.waybill.common.id.QueryId;
 import dev.waybill.common.setting.QuerySettings;
@@ -17,6 +16,7 @@ import dev.waybill.coordinator.scheduler.context.SchedulerContext;
 import dev.waybill.coordinator.scheduler.stage.ConsumingQuery;
 import dev.waybill.coordinator.scheduler.stage.StageConsumer;
 import dev.waybill.coordinator.scheduler.stage.StageExecution;
+import dev.waybill.coordinator.scheduler.stage.StageRecords;
 import dev.waybill.coordinator.scheduler.stage.StageState;
 import dev.waybill.coordinator.scheduler.worker.WorkerRegistry;
 import dev.waybill.coordinator.state.QueryRecords;

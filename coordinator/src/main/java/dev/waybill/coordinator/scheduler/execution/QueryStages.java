@@ -1,6 +1,5 @@
 package dev.waybill.coordinator.scheduler.execution;
 
-import dev.waybill.coordinator.scheduler.stage.StageRecords;
 import dev.waybill.coordinator.cluster.Metric;
 import dev.waybill.coordinator.planning.ExecutablePlan;
 import dev.waybill.coordinator.planning.PlannedStage;
@@ -10,6 +9,7 @@ import dev.waybill.coordinator.record.StageSummary;
 import dev.waybill.coordinator.scheduler.context.SchedulerContext;
 import dev.waybill.coordinator.scheduler.stage.StageConsumer;
 import dev.waybill.coordinator.scheduler.stage.StageExecution;
+import dev.waybill.coordinator.scheduler.stage.StageRecords;
 import dev.waybill.coordinator.scheduler.stage.StageTasks;
 import dev.waybill.coordinator.scheduler.worker.PublishedTable;
 import dev.waybill.coordinator.scheduler.worker.WorkerRegistry;
@@ -23,7 +23,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,19 +1,16 @@
 package dev.waybill.coordinator.scheduler.stage;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.UnsafeByteOperations;
 import dev.waybill.common.error.WaybillException;
 import dev.waybill.common.setting.QuerySettings;
 import dev.waybill.common.setting.QuerySettings.Policy;
 import dev.waybill.coordinator.cluster.Metric;
 import dev.waybill.coordinator.planning.PlannedStage;
 import dev.waybill.coordinator.planning.TaskLayout;
-import dev.waybill.coordinator.record.SealRecord;
 import dev.waybill.coordinator.record.StageLayout;
 import dev.waybill.coordinator.scheduler.context.SchedulerContext;
 import dev.waybill.coordinator.scheduler.worker.WorkerRegistry;
 import dev.waybill.coordinator.scheduler.worker.WorkerState;
-import dev.waybill.metadata.LocationTable;
 import dev.waybill.metadata.StageId;
 import dev.waybill.plan.bucket.FileGroup;
 import dev.waybill.protocol.FetchRange;
@@ -242,8 +239,6 @@ public final class StageExecution {
     activeConsumers.forEach(consumer -> consumer.query.fail(error));
   }
 
-  
-
   /** Accepts the output of {@code attempt}, and ends all attempts of its task. */
   public void acceptAttempt(Attempt attempt, TaskReport.Success success) {
     int taskIndex = attempt.getTaskIndex();
@@ -372,10 +367,13 @@ public final class StageExecution {
     return state == StageState.SUSPENDED;
   }
 
-  /** Deletes the files of a suspended stage on the workers. Its query keeps the copies in the store. */
+  /**
+   * Deletes the files of a suspended stage on the workers. Its query keeps the copies in the store.
+   */
   public void releaseOutputs() {
     outputs.forgetWithheldOutputs();
-    boolean hasFiles = mayHavePartialOutputs || outputs.streamHolderIds().anyMatch(holderId -> holderId > 0);
+    boolean hasFiles =
+        mayHavePartialOutputs || outputs.streamHolderIds().anyMatch(holderId -> holderId > 0);
     if (consumers.isEmpty()) {
       discardOutputs(IntStream.range(0, outputs.getTaskCount()));
     } else {
