@@ -55,3 +55,9 @@ test's bound of 1.1, and for a while the test used a layout that fits. The guess
 its part of the disks. It was wrong: stealing makes up for that. A timeline showed the slots 25% to 68% busy during the first minute, and full afterwards.
 Every worker had reserved its share of all missing buckets, which exceeded its disk, so no scan could start and no task of a fill could be stolen.
 That reservation now ends at the usable space. With the original workload, the two cases cost 1.010 and 1.016.
+
+## The price of a stolen bucket
+
+Stealing priced a copy at 60 ns per row. A copy has all columns of the layout, so a row of the events is 38 bytes, and at the 9 core-seconds per GB of a sent byte it costs 340 ns.
+In two loaded nights with the old price, the hosts were 15% to 25% idle in some of the last minutes, and the last stages on buckets waited up to 36% of their time for the network.
+Steals that cost a slow owner more than they saved are the probable cause. The price is now 25 ns per value. Its effect on real hosts has not been measured by itself.

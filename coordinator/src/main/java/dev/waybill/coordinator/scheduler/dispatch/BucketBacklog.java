@@ -9,8 +9,8 @@ import java.util.function.Supplier;
 
 /** The pending tasks of the stages with one bucket count whose inputs are complete. */
 final class BucketBacklog implements BucketStealing.Backlog {
-  /** The processor time for sending the values of one row. */
-  private static final double COPY_NANOS_PER_ROW = 60;
+  /** The processor time of both workers for a value of about 3 bytes (journal/uneven-hosts.md). */
+  private static final double COPY_NANOS_PER_VALUE = 25;
 
   /** A stolen task fetches alone what its owner would fetch together with the adjacent buckets. */
   private static final double REQUEST_NANOS = 100_000;
@@ -39,11 +39,11 @@ final class BucketBacklog implements BucketStealing.Backlog {
   /** The stages mostly read the same entries, so the largest input stands for all. */
   @Override
   public double estimateCopyNanos(int bucketIndex) {
-    double rowCount = 0;
+    double valueCount = 0;
     long requestCount = 0;
     for (StageExecution stage : pass.stages) {
       if (stage.tasks.getPendingTasks().containsTask(bucketIndex)) {
-        rowCount = Math.max(rowCount, stage.rowsPerBucket);
+        valueCount = Math.max(valueCount, stage.valuesPerBucket);
         requestCount +=
             workerCount
                 * stage.plan.reads().stream()
@@ -51,7 +51,7 @@ final class BucketBacklog implements BucketStealing.Backlog {
                     .count();
       }
     }
-    return COPY_NANOS_PER_ROW * rowCount + REQUEST_NANOS * (double) requestCount;
+    return COPY_NANOS_PER_VALUE * valueCount + REQUEST_NANOS * (double) requestCount;
   }
 
   private double[] sumTaskNanos() {

@@ -26,7 +26,7 @@ final class BucketStealing {
   private static final double MIN_BACKLOG_NANOS_FOR_BUSY_THIEF = 2e9;
 
   /** The sender's part of the time of a copy. The receiver's part is free if that is idle. */
-  private static final double SENDER_SHARE = 0.3;
+  private static final double SENDER_SHARE = 0.5;
 
   /** The tasks with one bucket count that any worker could launch. */
   interface Backlog {

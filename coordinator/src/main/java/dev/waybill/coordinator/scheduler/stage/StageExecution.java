@@ -56,8 +56,8 @@ public final class StageExecution {
   public final List<StageExecution> inputs;
   public final TaskLayout layout;
 
-  /** The mean row count of the entries that one task reads, or 0 if it reads no buckets. */
-  public final double rowsPerBucket;
+  /** The mean number of values in the entries that one task opens, or 0 if it reads no buckets. */
+  public final double valuesPerBucket;
 
   public final StageTasks tasks;
   public final StageOutputs outputs;
@@ -112,10 +112,12 @@ public final class StageExecution {
     uploadPolicy = definition.settings().get(QuerySettings.SHUFFLE_UPLOAD);
     layout = plan.createLayout(layoutRecord);
     layoutChecksum = layout.computeChecksum();
-    rowsPerBucket =
+    valuesPerBucket =
         plan.bucketSources().stream()
             .mapToDouble(source ->
-                (double) FileGroup.sumRowCounts(source.groups()) / source.layout().bucketCount())
+                (double) FileGroup.sumRowCounts(source.groups())
+                    * source.layout().columns().size()
+                    / source.layout().bucketCount())
             .sum();
     checkpoints = new CheckpointSchedule(layout.getTaskCount(), context.getTickMillis());
     rowLimit =

@@ -43,7 +43,7 @@ class BucketStealingTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"1e8, 0", "1e9, 4e9"})
+  @CsvSource({"1e8, 0", "1e9, 2e9"})
   void usesOnlyExistingReplicasForASmallBacklogOrACostlyCopy(double taskNanos, double copyNanos) {
     owners.getLast().replicaIndexes.set(0);
 
