@@ -1,5 +1,17 @@
 package dev.waybill.storage.avro;
 
+import org.apache.avro.file.CodecFactory;
+
+import dev.waybill.common.vector.BytesVector;
+import java.io.CharConversionException;
+import dev.waybill.common.type.Field;
+import org.apache.avro.generic.GenericDatumReader;
+import java.util.NoSuchElementException;
+import java.util.stream.Stream;
+import dev.waybill.common.type.Type;
+import dev.waybill.storage.decoder.Utf8Validator;
+import dev.waybill.common.vector.Vector;
+
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.io.ByteStreams;
@@ -30,6 +42,13 @@ record AvroFile(ContainerFile file) {
   private static final long MIN_BLOCK_BYTES = 4 << 20;
   private static final int MAX_BLOCK_COUNT = 1024;
   private static final int MAX_HEADER_BYTES = 16 << 20;
+
+  static {
+    // Without the pool, each block of a file allocates and clears a buffer of 128 KiB.
+    CodecFactory.addCodec(
+        DataFileConstants.ZSTANDARD_CODEC,
+        CodecFactory.zstandardCodec(CodecFactory.DEFAULT_ZSTANDARD_LEVEL, /* useChecksum= */ false, /* useBufferPool= */ true));
+  }
 
   /** Reads the sizes of all of the container's blocks, without decoding them, and groups those. */
   ContainerFormat.Description describeFile() {
@@ -68,24 +87,46 @@ record AvroFile(ContainerFile file) {
   }
 
   /** Opens the header, which ends at {@code headerEnd}, followed by some blocks. */
-  RowBlockReader.RowSource openBlocks(
-      long headerEnd, long startOffset, long endOffset, AvroRowDecoder decoder) {
+  RowBlockReader.BlockSource openBlocks(
+      long headerEnd, long startOffset, long endOffset, List<Field> fields, List<List<String>> paths) {
     var input = new SequenceInputStream(openRange(0, headerEnd), openRange(startOffset, endOffset));
-    return new RowBlockReader.RowSource() {
-      private @Nullable DataFileStream<VectorBuilder[]> records;
+    return new RowBlockReader.BlockSource() {
+      private @Nullable DataFileStream<Object> blocks;
+      private @Nullable AvroRowDecoder decoder;
+      private long remainingRowCount;
 
       @Override
-      public boolean appendRow(VectorBuilder[] builders) {
+      public Vector[] readVectors(int rowCount, VectorBuilder[] builders) {
         try {
-          if (records == null) {
-            records = new DataFileStream<>(input, decoder);
+          appendRows(rowCount, builders);
+          Vector[] vectors = Stream.of(builders).map(VectorBuilder::build).toArray(Vector[]::new);
+          for (int index = 0; index < vectors.length; index++) {
+            if (fields.get(index).type().equals(Type.VARCHAR)
+                && vectors[index] instanceof BytesVector texts
+                && !Utf8Validator.areValid(texts.data(), texts.offsets(), rowCount)) {
+              throw new CharConversionException("a string is not valid UTF-8");
+            }
           }
-          return records.hasNext() && records.next(builders) != null;
-        } catch (IOException
-            | AvroRuntimeException
-            | ArithmeticException
-            | IndexOutOfBoundsException e) {
+          return vectors;
+        } catch (IOException | AvroRuntimeException | ArithmeticException | IndexOutOfBoundsException | NoSuchElementException e) {
           throw file.translateFailure(e);
+        }
+      }
+
+      private void appendRows(int rowCount, VectorBuilder[] builders) throws IOException {
+        if (blocks == null || decoder == null) {
+          blocks = new DataFileStream<>(input, new GenericDatumReader<>());
+          decoder = new AvroRowDecoder(blocks.getSchema(), fields, paths);
+        }
+        for (int missingCount = rowCount; missingCount > 0; ) {
+          if (remainingRowCount == 0) {
+            decoder.startBlock(blocks.nextBlock());
+            remainingRowCount = blocks.getBlockCount();
+          }
+          int count = (int) Math.min(missingCount, remainingRowCount);
+          decoder.decodeRows(count, builders);
+          missingCount -= count;
+          remainingRowCount -= count;
         }
       }
 

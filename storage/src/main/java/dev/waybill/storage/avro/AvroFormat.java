@@ -56,6 +56,6 @@ public final class AvroFormat extends ContainerFormat {
             .blockOffsets()
             .getFirst();
     return new AvroFile(ContainerFile.of(split))
-        .openBlocks(headerEnd, startOffset, endOffset, new AvroRowDecoder(fields, paths));
+        .openBlocks(headerEnd, startOffset, endOffset, fields, paths);
   }
 }

@@ -1,5 +1,10 @@
 package dev.waybill.testing.spark;
 
+import java.util.HashSet;
+import java.util.Random;
+import java.util.Set;
+import dev.waybill.common.error.WaybillException;
+
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -75,6 +80,26 @@ class AvroReadTest extends SparkScriptFixture {
     Files.write(root.resolve("cut.avro"), Arrays.copyOf(content, content.length - 1));
     assertError(
         "SELECT count(*) FROM read_files('${root}/cut.avro')", ErrorCode.CORRUPT_FILE, "truncated");
+  }
+
+  /** Without a codec, Avro has no checksums, so a changed byte may also give other rows. */
+  @Test
+  void reportsCorruptRecords() throws IOException {
+    writeRecords("t.avro", FIELDS.formatted("int"), "null", 0, 200);
+    byte[] content = Files.readAllBytes(root.resolve("t.avro"));
+    var random = new Random(1);
+    Set<ErrorCode> codes = new HashSet<>();
+    for (int index = 0; index < 30; index++) {
+      byte[] changed = content.clone();
+      changed[random.nextInt(content.length / 2, content.length)] = (byte) random.nextInt();
+      Files.write(root.resolve(index + ".avro"), changed);
+      try {
+        runScripts("SELECT id, label, weight, at, stops FROM avro.`${root}/%d.avro`".formatted(index));
+      } catch (WaybillException e) {
+        codes.add(e.getCode());
+      }
+    }
+    assertThat(codes).containsExactly(ErrorCode.CORRUPT_FILE);
   }
 
   private void writeRecords(String path, String fields, String codec, int firstId, int endId)
