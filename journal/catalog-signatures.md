@@ -7,5 +7,3 @@
 
 Only the configured URL enables signing. Neither a submission nor a server's response can, because either could then obtain
 requests signed with the coordinator's credentials. `SignatureFilter` verifies signatures without the SDK.
-
-Not built: Glue's own API, and the Hive Metastore.

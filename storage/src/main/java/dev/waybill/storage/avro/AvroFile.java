@@ -1,27 +1,21 @@
 package dev.waybill.storage.avro;
 
-import org.apache.avro.file.CodecFactory;
-
-import dev.waybill.common.vector.BytesVector;
-import java.io.CharConversionException;
-import dev.waybill.common.type.Field;
-import org.apache.avro.generic.GenericDatumReader;
-import java.util.NoSuchElementException;
-import java.util.stream.Stream;
-import dev.waybill.common.type.Type;
-import dev.waybill.storage.decoder.Utf8Validator;
-import dev.waybill.common.vector.Vector;
-
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.io.ByteStreams;
 import com.google.common.io.CountingInputStream;
+import dev.waybill.common.type.Field;
+import dev.waybill.common.type.Type;
+import dev.waybill.common.vector.BytesVector;
+import dev.waybill.common.vector.Vector;
 import dev.waybill.common.vector.VectorBuilder;
 import dev.waybill.storage.container.ContainerFile;
 import dev.waybill.storage.container.ContainerFormat;
+import dev.waybill.storage.decoder.Utf8Validator;
 import dev.waybill.storage.scan.RowBlockReader;
 import dev.waybill.storage.store.RangeInputStream;
 import java.io.BufferedInputStream;
+import java.io.CharConversionException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.SequenceInputStream;
@@ -30,9 +24,13 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NoSuchElementException;
+import java.util.stream.Stream;
 import org.apache.avro.AvroRuntimeException;
+import org.apache.avro.file.CodecFactory;
 import org.apache.avro.file.DataFileConstants;
 import org.apache.avro.file.DataFileStream;
+import org.apache.avro.generic.GenericDatumReader;
 import org.apache.avro.io.BinaryDecoder;
 import org.apache.avro.io.DecoderFactory;
 import org.jspecify.annotations.Nullable;
@@ -47,7 +45,10 @@ record AvroFile(ContainerFile file) {
     // Without the pool, each block of a file allocates and clears a buffer of 128 KiB.
     CodecFactory.addCodec(
         DataFileConstants.ZSTANDARD_CODEC,
-        CodecFactory.zstandardCodec(CodecFactory.DEFAULT_ZSTANDARD_LEVEL, /* useChecksum= */ false, /* useBufferPool= */ true));
+        CodecFactory.zstandardCodec(
+            CodecFactory.DEFAULT_ZSTANDARD_LEVEL,
+            /* useChecksum= */ false,
+            /* useBufferPool= */ true));
   }
 
   /** Reads the sizes of all of the container's blocks, without decoding them, and groups those. */
@@ -88,7 +89,11 @@ record AvroFile(ContainerFile file) {
 
   /** Opens the header, which ends at {@code headerEnd}, followed by some blocks. */
   RowBlockReader.BlockSource openBlocks(
-      long headerEnd, long startOffset, long endOffset, List<Field> fields, List<List<String>> paths) {
+      long headerEnd,
+      long startOffset,
+      long endOffset,
+      List<Field> fields,
+      List<List<String>> paths) {
     var input = new SequenceInputStream(openRange(0, headerEnd), openRange(startOffset, endOffset));
     return new RowBlockReader.BlockSource() {
       private @Nullable DataFileStream<Object> blocks;
@@ -108,7 +113,11 @@ record AvroFile(ContainerFile file) {
             }
           }
           return vectors;
-        } catch (IOException | AvroRuntimeException | ArithmeticException | IndexOutOfBoundsException | NoSuchElementException e) {
+        } catch (IOException
+            | AvroRuntimeException
+            | ArithmeticException
+            | IndexOutOfBoundsException
+            | NoSuchElementException e) {
           throw file.translateFailure(e);
         }
       }

@@ -1,30 +1,28 @@
 package dev.waybill.storage.avro;
+
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
-
-import java.util.ArrayList;
-import java.nio.ByteBuffer;
-import dev.waybill.common.vector.BytesVectorBuilder;
-import java.io.EOFException;
-import java.io.IOException;
 import com.google.common.primitives.Ints;
-import java.util.LinkedHashMap;
-import java.util.List;
 import dev.waybill.common.io.LittleEndian;
-import dev.waybill.common.vector.LongVectorBuilder;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
+import dev.waybill.common.type.Field;
 import dev.waybill.common.type.Type;
+import dev.waybill.common.vector.BytesVectorBuilder;
+import dev.waybill.common.vector.LongVectorBuilder;
 import dev.waybill.common.vector.Values;
 import dev.waybill.common.vector.VectorBuilder;
-
+import java.io.EOFException;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Objects;
 import org.apache.avro.Schema;
-import org.apache.avro.LogicalTypes;
-import org.apache.avro.io.BinaryDecoder;
-import org.apache.avro.io.DecoderFactory;
 import org.apache.avro.generic.GenericData;
 import org.apache.avro.generic.GenericDatumReader;
-import dev.waybill.common.type.Field;
+import org.apache.avro.io.BinaryDecoder;
+import org.apache.avro.io.DecoderFactory;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decodes the records of one file into vector builders. It reads numbers and strings from the bytes
@@ -33,7 +31,8 @@ import dev.waybill.common.type.Field;
 final class AvroRowDecoder {
   private enum Encoding {
     BOOLEAN,
- VARIABLE_INTEGER, FLOAT,
+    VARIABLE_INTEGER,
+    FLOAT,
     DOUBLE,
     STRING,
     OTHER
@@ -46,7 +45,12 @@ final class AvroRowDecoder {
    * @param targets the indexes of the builders that receive its value or a part of it
    */
   private record Step(
-      Encoding encoding, int nullBranch, int[] targets, long scale, Schema schema, GenericDatumReader<@Nullable Object> reader) {}
+      Encoding encoding,
+      int nullBranch,
+      int[] targets,
+      long scale,
+      Schema schema,
+      GenericDatumReader<@Nullable Object> reader) {}
 
   private final List<Field> fields;
   private final List<List<String>> paths;
@@ -68,7 +72,8 @@ final class AvroRowDecoder {
     }
     steps =
         schema.getFields().stream()
-            .map(field -> createStep(field.schema(), Ints.toArray(indexesByPosition.get(field.pos()))))
+            .map(field ->
+                createStep(field.schema(), Ints.toArray(indexesByPosition.get(field.pos()))))
             .toArray(Step[]::new);
   }
 
@@ -95,13 +100,20 @@ final class AvroRowDecoder {
         }
         switch (step.encoding) {
           case BOOLEAN -> appendLong(target, data[position++] == 1 ? 1 : 0, 1);
-case VARIABLE_INTEGER -> appendLong(target, readLong(), step.scale);
+          case VARIABLE_INTEGER -> appendLong(target, readLong(), step.scale);
           case FLOAT -> {
-            appendLong(target, Double.doubleToLongBits(Float.intBitsToFloat(LittleEndian.getInt(data, position))), 1);
+            appendLong(
+                target,
+                Double.doubleToLongBits(Float.intBitsToFloat(LittleEndian.getInt(data, position))),
+                1);
             position += Float.BYTES;
           }
           case DOUBLE -> {
-            appendLong(target, Double.doubleToLongBits(Double.longBitsToDouble(LittleEndian.getLong(data, position))), 1);
+            appendLong(
+                target,
+                Double.doubleToLongBits(
+                    Double.longBitsToDouble(LittleEndian.getLong(data, position))),
+                1);
             position += Double.BYTES;
           }
           case STRING -> appendText(target);
@@ -128,7 +140,7 @@ case VARIABLE_INTEGER -> appendLong(target, readLong(), step.scale);
               case DOUBLE -> Encoding.DOUBLE;
               case STRING -> Encoding.STRING;
               case BOOLEAN -> Encoding.BOOLEAN;
-case NULL, BYTES, FIXED, ENUM, ARRAY, MAP, RECORD, UNION -> Encoding.OTHER;
+              case NULL, BYTES, FIXED, ENUM, ARRAY, MAP, RECORD, UNION -> Encoding.OTHER;
             };
     return new Step(
         encoding,
@@ -175,7 +187,10 @@ case NULL, BYTES, FIXED, ENUM, ARRAY, MAP, RECORD, UNION -> Encoding.OTHER;
       for (int index : step.targets) {
         List<String> path = paths.get(index);
         Type type = fields.get(index).type();
-        Values.appendValue(type, builders[index], AvroTypes.convertValue(value, step.schema, path.subList(1, path.size()), type));
+        Values.appendValue(
+            type,
+            builders[index],
+            AvroTypes.convertValue(value, step.schema, path.subList(1, path.size()), type));
       }
     }
     position = endOffset - library.inputStream().available();

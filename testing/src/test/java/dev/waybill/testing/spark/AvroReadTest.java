@@ -1,21 +1,20 @@
 package dev.waybill.testing.spark;
 
-import java.util.HashSet;
-import java.util.Random;
-import java.util.Set;
-import dev.waybill.common.error.WaybillException;
-
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.ImmutableMap;
 import dev.waybill.common.error.ErrorCode;
+import dev.waybill.common.error.WaybillException;
 import java.io.IOException;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Random;
+import java.util.Set;
 import org.apache.avro.Schema;
 import org.apache.avro.file.CodecFactory;
 import org.apache.avro.file.DataFileWriter;
@@ -94,7 +93,8 @@ class AvroReadTest extends SparkScriptFixture {
       changed[random.nextInt(content.length / 2, content.length)] = (byte) random.nextInt();
       Files.write(root.resolve(index + ".avro"), changed);
       try {
-        runScripts("SELECT id, label, weight, at, stops FROM avro.`${root}/%d.avro`".formatted(index));
+        runScripts(
+            "SELECT id, label, weight, at, stops FROM avro.`${root}/%d.avro`".formatted(index));
       } catch (WaybillException e) {
         codes.add(e.getCode());
       }
