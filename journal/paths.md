@@ -31,7 +31,8 @@ column of a `{a,b}` wildcard, the line of a single NULL, and an empty `quote`, w
 
 The markers are moved from the staging directory, so a former leader cannot create them again. It can still delete a later
 write's marker, if it paused between its check and that request; no store offers a conditional delete on both backends.
-`DirectoryCommitTest` stops a leader after every operation.
+`DirectoryCommitTest` stops a leader after every operation. `SparkWriteFaultTest` kills a worker and then the leader during
+eight kinds of write. All 160 cases of 20 rounds equaled a run without faults, and each of those runs ended after the leader's death.
 
 ## External tables
 
