@@ -32,7 +32,14 @@ billion rows, by the estimates.
 |---|---|
 | A semi join in the same position | It needs no new operator, but cannot suspend itself when the estimate was wrong |
 | Take the keys from the join's hash table | It reads nothing twice, but works only from the build side, and ties the filter to one join algorithm |
-| **A runtime filter whose source is evaluated per slice** | Built. Reading a shuffle twice is priced, which rejects a filter that keeps 57% of q028's events |
+| **A runtime filter whose source is evaluated per slice** | Built. Reading a shuffle twice is priced |
+
+At scale 8, a filter that kept 13% of q230's events took it from 3.3 to 1.5 CPU-s, and one that kept 2% took q260 from 5.4 to 2.7. Two that kept 57% took q028 from 3.3 to 3.8, and
+read 54 MB twice, so a filter per slice must now remove 60%. There the sample gave the events 34 million shipments instead of 10 million, outside the error that it reported, and
+q163 got a filter that removed nothing. That error now counts four times.
+
+**NULL keys.** Spreading them over all buckets would change the entries' order and the meaning of their partitioning, for three of 300 queries. A left or anti join instead reads
+the buckets, and a second branch scans the files for the NULL keys. That removes the shuffle of q217 (30 GB), but not its scan.
 
 ## Groups that already lie in one bucket
 

@@ -28,6 +28,9 @@ public final class CostModel {
   private static final double CACHE_MISS_COST = 16;
   private static final double FILTER_PROBE_COST = 2;
 
+  /** A filter loads the words of a batch in one loop, so that its cache misses overlap. */
+  private static final double OVERLAPPING_FILTER_MISS_COUNT = 3;
+
   /** Includes fetching the key, which shares its shuffle pages with all other columns. */
   private static final double FILTER_BUILD_COST = 70;
 
@@ -240,7 +243,9 @@ public final class CostModel {
     if (sourceRowCount * Long.BYTES > broadcastLimitBytes) {
       return Double.POSITIVE_INFINITY;
     }
-    double accessCost = FILTER_PROBE_COST + getCacheMissCost(sourceRowCount * FILTER_ENTRY_BYTES);
+    double accessCost =
+        FILTER_PROBE_COST
+            + getCacheMissCost(sourceRowCount * FILTER_ENTRY_BYTES) / OVERLAPPING_FILTER_MISS_COUNT;
     return shape.workerCount()
             * sourceRowCount
             * (FILTER_BUILD_COST + getNetworkCost(keyWidth) + accessCost)

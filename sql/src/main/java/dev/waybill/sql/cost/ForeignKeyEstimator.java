@@ -23,6 +23,9 @@ import org.jspecify.annotations.Nullable;
 final class ForeignKeyEstimator {
   private static final double MIN_UNIQUE_FRACTION = 0.9;
 
+  /** The bounds of an uncertain count are extrapolations too. */
+  private static final double BOUND_ERROR_FACTOR = 4;
+
   private final Map<String, TableSnapshot> snapshots;
   private final Map<String, Set<String>> sampledNamesByTable;
   private final Map<TableColumn, Double> distinctCounts = new HashMap<>();
@@ -74,7 +77,8 @@ final class ForeignKeyEstimator {
     double ratio = keyCount / foreign.distinctCount();
     if (keyCount >= MIN_UNIQUE_FRACTION * getRowCount(primaryKey)
         && keyCount <= getRowCount(foreignKey)
-        && Math.max(ratio, 1 / ratio) < foreign.distinctCountErrorFactor()) {
+        && foreign.distinctCountErrorFactor() > 1
+        && Math.max(ratio, 1 / ratio) < BOUND_ERROR_FACTOR * foreign.distinctCountErrorFactor()) {
       distinctCounts.putIfAbsent(foreignKey, keyCount);
     }
   }

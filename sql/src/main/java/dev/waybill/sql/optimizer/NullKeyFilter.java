@@ -5,7 +5,9 @@ import dev.waybill.plan.expression.Expression;
 import dev.waybill.plan.expression.Expressions;
 import dev.waybill.plan.node.Aggregate;
 import dev.waybill.plan.node.Join;
+import dev.waybill.plan.node.JoinType;
 import dev.waybill.plan.node.PlanNode;
+import dev.waybill.plan.node.Union;
 import dev.waybill.sql.cost.Estimate;
 import dev.waybill.sql.rewrite.ExpressionProperties;
 import dev.waybill.sql.rewrite.Joins;
@@ -43,7 +45,36 @@ final class NullKeyFilter {
             ? filterInput(
                 join.right(), Lists.map(equalities, Joins.Equality::right), context, pushdown)
             : join.right();
-    return PlanNodes.replaceInputs(join, List.of(left, right));
+    var filtered = (Join) PlanNodes.replaceInputs(join, List.of(left, right));
+    return (join.type() == JoinType.LEFT || join.type() == JoinType.LEFT_ANTI)
+            && equalities.size() == 1
+            && equalities.getFirst().left() instanceof Column key
+        ? separateNullKeys(filtered, key, context, pushdown)
+        : filtered;
+  }
+
+  /**
+   * Lets the preserved input of {@code join} read buckets that omit NULL keys. The rows with those
+   * have no match, so a scan of the files adds them without a join.
+   */
+  private static PlanNode separateNullKeys(
+      Join join, Column key, OptimizerContext context, FilterPushdown pushdown) {
+    PlanNode rows = join.left();
+    if (!PlanNodes.isScanPipeline(rows) || context.hasBuckets(rows, List.of(key))) {
+      return join;
+    }
+    PlanNode matchable = pushdown.pushFilters(rows, List.of(createNotNull(key)));
+    if (!context.hasBuckets(matchable, List.of(key))) {
+      return join;
+    }
+    PlanNode unmatched =
+        PlanNodes.padWithNulls(
+            pushdown.pushFilters(rows, List.of(Expressions.createIsNull(key))), join.outputs());
+    return new Union(
+        Lists.map(
+            List.of(Joins.replaceInput(join, 0, matchable), unmatched),
+            context.allocator()::copyPlan),
+        join.outputs());
   }
 
   private static PlanNode filterInput(

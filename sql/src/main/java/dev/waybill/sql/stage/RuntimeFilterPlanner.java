@@ -42,6 +42,9 @@ import java.util.function.Supplier;
 final class RuntimeFilterPlanner {
   private static final double MAX_PASS_FRACTION = 0.6;
 
+  /** A filter per slice reads its source twice, and saves no shuffle. */
+  private static final double MAX_SLICE_PASS_FRACTION = 0.4;
+
   /** Below this gain in nanoseconds, waiting for the source costs more than the filter saves. */
   private static final double MIN_GAIN = 200_000;
 
@@ -229,7 +232,7 @@ final class RuntimeFilterPlanner {
       passFraction =
           Math.min(passFraction, Math.sqrt(sourceKey.distinctCount() / sourceKey.domainSize()));
     }
-    if (passFraction > MAX_PASS_FRACTION) {
+    if (passFraction > (candidate.isPerSlice() ? MAX_SLICE_PASS_FRACTION : MAX_PASS_FRACTION)) {
       return 0;
     }
     double droppedRowCount = input.rowCount() * (1 - passFraction);
