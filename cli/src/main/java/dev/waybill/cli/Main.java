@@ -37,8 +37,7 @@ import picocli.CommandLine.ScopeType;
     scope = ScopeType.INHERIT,
     sortOptions = false,
     usageHelpAutoWidth = true,
-    abbreviateSynopsis = true,
-    versionProvider = Main.Version.class)
+    abbreviateSynopsis = true)
 public final class Main {
   private static final List<Class<?>> COMMANDS =
       List.of(
@@ -78,6 +77,7 @@ public final class Main {
                     && command.getAnnotation(Command.class).name().equals(arguments[0]))
             .toList();
     (invoked.isEmpty() ? COMMANDS : invoked).forEach(commandLine::addSubcommand);
+    setVersionProvider(commandLine);
     return commandLine
         .registerConverter(Path.class, new Converters.LocalPath())
         .setCaseInsensitiveEnumValuesAllowed(true)
@@ -91,6 +91,12 @@ public final class Main {
         })
         .setExecutionExceptionHandler((error, _, _) -> reportFailure(error))
         .execute(arguments);
+  }
+
+  /** A subcommand that inherits the provider calls it at once, which reads every library. */
+  private static void setVersionProvider(CommandLine command) {
+    command.getCommandSpec().versionProvider(new Version());
+    command.getSubcommands().values().forEach(Main::setVersionProvider);
   }
 
   private static int reportFailure(Exception failure) {
