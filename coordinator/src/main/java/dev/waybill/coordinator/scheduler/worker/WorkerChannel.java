@@ -1,5 +1,7 @@
 package dev.waybill.coordinator.scheduler.worker;
 
+import dev.waybill.protocol.message.DirectoryEntries;
+import dev.waybill.protocol.MetadataMessages;
 import dev.waybill.coordinator.cluster.Metric;
 import dev.waybill.coordinator.scheduler.context.SchedulerContext;
 import dev.waybill.metadata.LocationTable;
@@ -148,22 +150,26 @@ public final class WorkerChannel {
       return;
     }
     PublishedTable.Encoding encoding =
-        heldVersion != null && heldVersion == version - 1 ? table.delta() : selectSnapshot(table);
+        heldVersion != null && heldVersion == version - 1 ? table.delta() : prepareSnapshot(table);
     heldStageIds.add(shuffleId);
     context.addToCounter(Metric.TABLE_SENT_BYTES, encoding.frame().length);
     context.addToCounter(Metric.DIRECTORY_ENTRIES_SENT, encoding.directoryEntryCount());
     sendFrame(encoding.frame());
   }
 
-  private PublishedTable.Encoding selectSnapshot(PublishedTable table) {
-    boolean hasAllEntries = true;
-    for (WorkerEntry entry : table.locations().getWorkers()) {
-      if (!entry.isStoreHolder()) {
-        hasAllEntries &= sentWorkerIds.get(entry.workerId());
-        sentWorkerIds.set(entry.workerId());
-      }
+  /** Sends the few entries that the worker lacks, so that one new worker costs one entry. */
+  private PublishedTable.Encoding prepareSnapshot(PublishedTable table) {
+    List<WorkerEntry> entries = table.locations().getWorkers();
+    List<WorkerEntry> missingEntries = entries.stream().filter(entry -> !entry.isStoreHolder() && !sentWorkerIds.get(entry.workerId())).toList();
+    missingEntries.forEach(entry -> sentWorkerIds.set(entry.workerId()));
+    if (2 * missingEntries.size() > entries.size()) {
+      return table.snapshot();
     }
-    return hasAllEntries ? table.compactSnapshot() : table.snapshot();
+    if (!missingEntries.isEmpty()) {
+      context.addToCounter(Metric.DIRECTORY_ENTRIES_SENT, missingEntries.size());
+      sendMessage(CoordinatorMessage.newBuilder().setDirectoryEntries(DirectoryEntries.newBuilder().addAllEntries(missingEntries.stream().map(MetadataMessages::encodeEntry).toList())));
+    }
+    return table.compactSnapshot();
   }
 
   public void sendFrame(byte[] frame) {
