@@ -1,6 +1,93 @@
 # Shuffles under sustained worker loss
 
-## The scale of the acceptance run
+## Problem
 
-Chosen before any run with faults: scale **48** for 12 single-thread workers on 32 cores. The loaded night took 35 CPU-seconds of tasks per unit of scale, so
-that is at least 100 s even if tasks become a third faster. Smaller scales serve only for iteration.
+With 12 workers and a loss every twentieth of the makespan, `60ec7046` took 2.7 times as long, and at a fiftieth it did not finish. A lost output stopped
+every reader of its stage, and its recomputation needed inputs that had been released. About 170 queries run together, so each loss hit all of them.
+
+## Design
+
+| Question | Options | Decision |
+|---|---|---|
+| When may a reader change its source? | At any chunk; between slices | Between slices. Attempts have equivalent partitions but not the same pages, and a copy in the store has another order than the runs |
+| How long does it wait? | Until the leader cancels it; until a timeout; **until it has blocked a core for as long as it had computed** | The worker decides alone. A wait is free while another task uses the core or none is queued, and no deadlock is possible |
+| Which tasks start during a repair? | None; all, and let them fail; **those with local inputs, and others on idle slots once the repair runs** | Failing would cost one attempt per stage, worker and loss, more than the night has tasks. A success reports the range that needs no fetch |
+| How does a table name the store? | Keep the dead writer and let readers fall back; **a dictionary entry with the negated worker id** | A fallback waits for a timeout on a silent host, and a new leader could not tell what is stored. With an entry, a move is an ordinary delta, and slow, draining and lost workers are one case |
+| What is uploaded? | The runs with their indexes; **chunks in partition order** | A reader needs one request instead of one per run, and verifies the same checksums. A split by map cannot use such an object |
+| When? | At the seal; **whenever the expected loss reaches the cost** | Stages on buckets stay open for minutes, so sealed outputs are too late. The same rule gives the interval between increments |
+
+## The cost of an upload
+
+The night at scale 8 on 8 workers of one loaded host, through the S3 model, one run each. Both had the digests of `60ec7046`.
+
+| `shuffle.upload` | Uploaded | CPU-seconds of the store's threads | Of the tasks |
+|---|---|---|---|
+| `false` | 0 | 21.5 | 287 |
+| `true` | 5.0 GB | 54.0 | 243 |
+
+That is 6 to 8 ns per byte on the worker, including the requests; the tasks' figures show the noise. Between hosts a byte to S3 costs 13 ns. With `auto` and no loss the
+rate is exactly 0, so nothing is uploaded or retained.
+
+## Simulated causes
+
+The production planner and scheduler, 32 workers, one replaced by an empty one 20 times per fault-free makespan. An upload costs 20 ns per byte there, and
+writing a shuffle 10, which is unfavorable to uploads. Rows are single seeded runs of different commits; unrelated changes move a makespan by about 0.05.
+
+| Half of the queries | Makespan | Work |
+|---|---|---|
+| Waiting readers, retention and uploads | 1.45 | 1.15 |
+| Idle workers steal by an owner's whole backlog, and uploads of buckets are charged | 1.28 | 1.17 |
+| The same, and uploads use a forecast | 1.26 | 1.15 |
+| The same without any upload | 1.25 | 1.19 |
+
+| A sixth of the queries, with large shuffles | Makespan | Work |
+|---|---|---|
+| Uploads by accumulated risk | 1.36 | 1.26 |
+| With the forecast | 1.32 | 1.23 |
+| No upload | 1.31 | 1.26 |
+| Every output uploaded | 1.91 | 1.02 |
+| A twentieth of the launches rotates, instead of a quarter | 1.33 | 1.22 |
+
+- **The largest cause was not repeated work.** The replacement of a worker inherited 100 s of tasks on its buckets while 30 workers were idle.
+- **Without notice, uploads and recomputation break even at this rate.** Uploads halve the lost outputs and save 10 to 15% of the attempts, but cost what they save. They gain in a drain,
+  whose processor is free: 1.16 to 1.21.
+- The rest is the share of the losses. An output and its inputs stay live until the query's last stage, for about a third of the night.
+
+## Wrong guesses
+
+- I set the threshold to the measured 13 ns per byte. Uploads grew fivefold and the repeated work did not shrink, because forecasts are too long
+  and a queued upload protects nothing. It is 20 again.
+- I expected splits of skewed partitions to be rare enough to ignore. The first real night had 11 failures of them, one per lost writer and task, which
+  would have exhausted a task's 20 retries. One failed read now ends the use of the store for its stage.
+- A task that could not start stayed pending in the cycle over buckets, which then visited every stage and bucket after each event. The simulation
+  ran seven times slower. Such a task now waits for the next tick.
+- A drain first ran in each heartbeat of the draining worker, and published a table per reply. Halving 400 workers would have visited all tasks 400 times a second.
+
+## Real processes
+
+The scale of the acceptance run was chosen before any run with faults: **48**, for 12 single-thread workers on 32 cores. The loaded night took 35 CPU-seconds
+of tasks per unit of scale, so that is at least 100 s even if tasks become a third faster. Smaller scales serve only for iteration.
+
+At scale 4 on a shared host the fault-free night takes 24 s, so a worker lives for 14 s and spends most of that starting and compiling.
+
+| Scenario | Workers lost | Task CPU | Attempts | Wall time |
+|---|---|---|---|---|
+| A kill every 1.2 s | 57 | 1.60 | 1.45 | 2.9 |
+
+## Aborted attempts without a fault
+
+A terabyte night had 14,108 attempts beyond its tasks. Failures, restarted readers and second attempts explain 4,900. The only other path that ends
+a started attempt is preemption, which no metric counted: with four threads on a fraction of a core, tasks take 10 to 30 s, so any of 170 queries that was new to a worker
+preempted one. A query now waits while such tasks end by themselves, and `waybill_tasks_preempted_total` counts the rest. This cause is inferred, not observed.
+
+## 4,000 simulated workers
+
+`bin/benchmark scale simulated dispatch --width 100000 --rounds 3`, on 12 cores of a shared host:
+
+| Workers | Peak RSS | Tables and entries sent, first and third query |
+|---|---|---|
+| 1,000 | 520 MiB | 361 and 157 MB |
+| 4,000 | 594 MiB | 2,689 and 998 MB |
+
+Each worker needs the address of each source once, so a cold start sends W² entries, about 1 GB on 4,000 workers. Until after this run, every new worker repeated that,
+because a table with one unknown entry carried all of them. A new worker now costs 2 W entries.

@@ -108,7 +108,7 @@ public final class Scheduler implements ConnectionListener {
     stages = new StageScheduler(context, workers, launcher);
     shortQueries = new ShortQueryDispatcher(context, workers, pool, launcher);
     balancer = new TaskBalancer(context, pool, launcher);
-    dispatcher = new TaskDispatcher(context, pool, launcher, balancer);
+    dispatcher = new TaskDispatcher(context, workers, pool, launcher, balancer);
     connectivity = new ConnectivityMonitor(context, workers);
     indexRequests = new IndexRequests(context, workers);
     slowSources = new SlowSourceDetector(context, workers);

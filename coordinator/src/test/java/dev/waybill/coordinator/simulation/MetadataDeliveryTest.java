@@ -33,13 +33,16 @@ class MetadataDeliveryTest {
   void sendsOneDirectoryEntryToEachWorkerForANewWorker() {
     int workerCount = 40;
     var largeCluster = SimulatedCluster.start(workerCount, 1);
-    SyntheticQuery query = SyntheticQuery.createChain(2, 4 * workerCount, SyntheticQuery.Volume.LARGE);
+    SyntheticQuery query =
+        SyntheticQuery.createChain(2, 4 * workerCount, SyntheticQuery.Volume.LARGE);
     largeCluster.awaitSuccess(largeCluster.submitQuery(query));
     long entryCount = largeCluster.getMetric(Metric.DIRECTORY_ENTRIES_SENT);
 
     largeCluster.addWorker(1);
     largeCluster.runUntil(largeCluster::isStable);
-    largeCluster.awaitSuccess(largeCluster.submitQuery(SyntheticQuery.createChain(2, 4 * workerCount, SyntheticQuery.Volume.LARGE)));
+    largeCluster.awaitSuccess(
+        largeCluster.submitQuery(
+            SyntheticQuery.createChain(2, 4 * workerCount, SyntheticQuery.Volume.LARGE)));
 
     assertThat(largeCluster.getMetric(Metric.DIRECTORY_ENTRIES_SENT) - entryCount)
         .as("all entries for the new worker, and its entry for the others")

@@ -325,8 +325,11 @@ public final class WorkerSession implements ConnectionListener {
         MetadataMessages.resolveTable(message.getTableSnapshot(), metadata)
             .ifPresent(metadata::putTable);
       }
-      case DIRECTORY_ENTRIES -> message.getDirectoryEntries().getEntriesList().stream().map(MetadataMessages::decodeEntry).forEach(metadata::internEntry);
- case TABLE_DELTA ->
+      case DIRECTORY_ENTRIES ->
+          message.getDirectoryEntries().getEntriesList().stream()
+              .map(MetadataMessages::decodeEntry)
+              .forEach(metadata::internEntry);
+      case TABLE_DELTA ->
           metadata.applyDelta(
               MetadataMessages.decodeDelta(message.getTableDelta(), metadata::internEntry));
       case LAUNCH_TASKS -> {

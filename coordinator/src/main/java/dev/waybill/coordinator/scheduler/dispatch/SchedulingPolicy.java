@@ -7,6 +7,7 @@ import java.util.Collection;
 import java.util.Map;
 import java.util.Set;
 import java.util.WeakHashMap;
+import java.util.function.DoubleSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,16 +22,22 @@ final class SchedulingPolicy {
   private static final long SMALL_STAGE_BYTES = 8 << 20;
   private static final int MAX_SMALL_STAGE_COMBINED_TASK_COUNT = 1024;
   private static final int MAX_CONSECUTIVE_SMALL_LAUNCHES = 4;
+  private static final int MAX_SHARE_DIVISOR = 5;
+
+  /** With one loss in this time, the share that rotates is halved. */
+  private static final int LOSS_INTERVAL_SECONDS = 200;
 
   private record Candidate(QueryExecution query, StageExecution stage, long lastLaunchNumber) {}
 
   private final int fairSharePercent;
+  private final DoubleSupplier lossesPerSecond;
   private final Map<QueryExecution, Long> lastLaunchNumbers = new WeakHashMap<>();
   private int fairShareCredit;
   private int consecutiveSmallLaunches;
   private long launchCount;
 
-  SchedulingPolicy(int fairSharePercent) {
+  SchedulingPolicy(int fairSharePercent, DoubleSupplier lossesPerSecond) {
+    this.lossesPerSecond = lossesPerSecond;
     this.fairSharePercent = fairSharePercent;
   }
 
@@ -70,12 +77,18 @@ final class SchedulingPolicy {
       selected = small;
     } else {
       consecutiveSmallLaunches = 0;
-      fairShareCredit += fairSharePercent;
+      fairShareCredit += Math.ceilDiv(fairSharePercent, computeShareDivisor());
       selected = fairShareCredit >= 100 ? leastRecent : oldest;
       fairShareCredit %= 100;
     }
     lastLaunchNumbers.put(selected.query(), ++launchCount);
     return selected.stage();
+  }
+
+  /** Losses repeat the work of all started queries, so fewer of them should advance at once. */
+  private int computeShareDivisor() {
+    return (int)
+        Math.min(MAX_SHARE_DIVISOR, 1 + lossesPerSecond.getAsDouble() * LOSS_INTERVAL_SECONDS);
   }
 
   /** The cost of many forced tasks does not depend on their input. */

@@ -7,6 +7,7 @@ import dev.waybill.coordinator.scheduler.stage.PendingTasks;
 import dev.waybill.coordinator.scheduler.stage.StageExecution;
 import dev.waybill.coordinator.scheduler.stage.TaskLauncher;
 import dev.waybill.coordinator.scheduler.worker.WorkerPool;
+import dev.waybill.coordinator.scheduler.worker.WorkerRegistry;
 import dev.waybill.coordinator.scheduler.worker.WorkerState;
 import dev.waybill.protocol.message.TaskReport;
 import java.util.Arrays;
@@ -37,13 +38,17 @@ public final class TaskDispatcher {
   private long retryCount;
 
   public TaskDispatcher(
-      SchedulerContext context, WorkerPool pool, TaskLauncher launcher, TaskBalancer balancer) {
+      SchedulerContext context,
+      WorkerRegistry workers,
+      WorkerPool pool,
+      TaskLauncher launcher,
+      TaskBalancer balancer) {
     this.context = context;
     this.pool = pool;
     this.launcher = launcher;
     this.balancer = balancer;
     buckets = new BucketDispatcher(context, pool, launcher);
-    policy = new SchedulingPolicy(context.options.fairSharePercent());
+    policy = new SchedulingPolicy(context.options.fairSharePercent(), workers::getLossesPerSecond);
   }
 
   /** Runs the task of an ended attempt again after a delay, preferably on another worker. */

@@ -46,7 +46,8 @@ public final class OutputUploads {
   /** A new leader has restored its queries by then. */
   private static final long FIRST_SWEEP_MILLIS = 20_000;
 
-  // The processor time of an upload, with a margin for wrong forecasts (journal/shuffle-recovery.md).
+  // The processor time of an upload, with a margin for wrong forecasts
+  // (journal/shuffle-recovery.md).
   private static final double OBJECT_NANOS = 5e6;
   private static final double NANOS_PER_BYTE = 20;
 

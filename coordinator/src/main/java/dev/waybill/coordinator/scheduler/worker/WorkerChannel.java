@@ -1,14 +1,14 @@
 package dev.waybill.coordinator.scheduler.worker;
 
-import dev.waybill.protocol.message.DirectoryEntries;
-import dev.waybill.protocol.MetadataMessages;
 import dev.waybill.coordinator.cluster.Metric;
 import dev.waybill.coordinator.scheduler.context.SchedulerContext;
 import dev.waybill.metadata.LocationTable;
 import dev.waybill.metadata.StageId;
 import dev.waybill.metadata.WorkerEntry;
 import dev.waybill.protocol.FetchRange;
+import dev.waybill.protocol.MetadataMessages;
 import dev.waybill.protocol.message.CoordinatorMessage;
+import dev.waybill.protocol.message.DirectoryEntries;
 import dev.waybill.protocol.message.LaunchTasks;
 import dev.waybill.protocol.message.TaskLaunch;
 import dev.waybill.protocol.transport.Connection;
@@ -160,14 +160,22 @@ public final class WorkerChannel {
   /** Sends the few entries that the worker lacks, so that one new worker costs one entry. */
   private PublishedTable.Encoding prepareSnapshot(PublishedTable table) {
     List<WorkerEntry> entries = table.locations().getWorkers();
-    List<WorkerEntry> missingEntries = entries.stream().filter(entry -> !entry.isStoreHolder() && !sentWorkerIds.get(entry.workerId())).toList();
+    List<WorkerEntry> missingEntries =
+        entries.stream()
+            .filter(entry -> !entry.isStoreHolder() && !sentWorkerIds.get(entry.workerId()))
+            .toList();
     missingEntries.forEach(entry -> sentWorkerIds.set(entry.workerId()));
     if (2 * missingEntries.size() > entries.size()) {
       return table.snapshot();
     }
     if (!missingEntries.isEmpty()) {
       context.addToCounter(Metric.DIRECTORY_ENTRIES_SENT, missingEntries.size());
-      sendMessage(CoordinatorMessage.newBuilder().setDirectoryEntries(DirectoryEntries.newBuilder().addAllEntries(missingEntries.stream().map(MetadataMessages::encodeEntry).toList())));
+      sendMessage(
+          CoordinatorMessage.newBuilder()
+              .setDirectoryEntries(
+                  DirectoryEntries.newBuilder()
+                      .addAllEntries(
+                          missingEntries.stream().map(MetadataMessages::encodeEntry).toList())));
     }
     return table.compactSnapshot();
   }
