@@ -34,7 +34,16 @@ All answers of the first nights had the digests of the release. Those of the nex
 | First, stored | 59 | 344 | 622 | 35 | 2.5, 0 |
 | Next, on new workers | 42 | 266 | 510 | 23 | 0.2, 2.4 |
 | First on small disks; half drain at 25 s | 103 | 305 | | | 2.2, 3.5 |
-| The same; half are killed at 35 s, before any upload | 101 | 318 | | | 2.5, 2.8 |
+| The same; half are killed one by one from about 19 s on, before any upload | 101 | 318 | | | 2.5, 2.8 |
+
+With later builds, and one of the eight workers killed and replaced by an empty one every 13 s:
+
+| Night | Makespan, s | Task CPU, s | Buckets built again | Downloaded from the lake, GB |
+|---|---|---|---|---|
+| No loss, not stored | 45 | 272 | 0 | 3.0 |
+| No loss, stored (a slightly earlier build) | 50 | 271 | 0 | 2.8 |
+| Four losses, not stored | 64 | 365 | 84 | 5.7 |
+| Four losses, stored | 61 | 311 | 0 | 4.3 |
 
 An upload costs a worker 3.7 CPU-seconds per GB, which is 1.5% of that night, and the noise hides it. On hosts whose links are tunnels on their own cores, a byte costs 13 to 19 s per GB,
 so the **computed** cost is 6% to 9% of the loaded night. One scan after a loss costs about as much. `auto` therefore uploads from the first loss on, or if a loss is expected, and a cluster without losses pays nothing.

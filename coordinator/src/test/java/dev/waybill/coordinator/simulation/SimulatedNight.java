@@ -98,6 +98,16 @@ final class SimulatedNight {
         });
   }
 
+  /** Adds empty workers, or drains the latest ones, until there are {@code newWorkerCount}. */
+  void resizeCluster(int newWorkerCount) {
+    while (workers.size() < newWorkerCount) {
+      addWorker();
+    }
+    while (workers.size() > newWorkerCount) {
+      workers.removeLast().drain(MAX_DURATION_MILLIS);
+    }
+  }
+
   void setSettings(Map<String, String> overrides) {
     planner.settings = new QuerySettings(overrides);
   }
