@@ -87,3 +87,41 @@ two more scans of the key, for the branch and for its sample of boundaries. This
 
 q010 had a task of 130 s, because a filter on `booked_at` left the estimate of 13 booking months although the selected files have 4. Partition columns are now narrowed
 by the selected files, so that its largest group is known to be oversized.
+
+## Other workloads
+
+The new estimates and filters against the same commit without them, on a quiet host of 32 cores: one query at a time, reuse off, the second round, three alternated runs.
+Results were not compared. DuckDB 2.0 ran once.
+
+| | Task CPU-s before | After | Elapsed, s, before | After | DuckDB |
+|---|---|---|---|---|---|
+| TPC-H, scale 30 | 181, 177, 175 | 185, 187, 182 | 11.2, 10.4, 10.2 | 11.0, 10.9, 10.5 | 13.2 |
+| TPC-DS, scale 10 | 184, 182, 177 | 175, 177, 171 | 19.8, 19.0, 18.2 | 18.7, 19.3, 18.0 | 21.1 |
+
+TPC-DS q4, q11 and q74 took a third less CPU time. TPC-H q21 rose from 20 to 27 CPU-s. That was not reproduced at scale 8, but its filter of 4.6 million keys
+was at the break-even point of the cost model, which charged a whole cache miss per probe. It now charges a third.
+
+No query over a second was slower than DuckDB's, except TPC-DS q67 (1.2 against 1.1 s). The slower ones take 0.2 to 0.6 s, and several use under a quarter of the
+cores, such as TPC-DS q39 and q64, so their stages' latency matters more than their join order.
+
+## Sharing more than tables
+
+Ceilings from the stages of the terabyte night, whose tasks and shuffles cost 286,000 core-seconds including 65,000 for the fills. None was built.
+
+| Shared | Cost of the stages that could use it | Ceiling |
+|---|---|---|
+| Broadcasts of small tables | Under 1 | Nothing |
+| Shuffles of `customers` | 3,300 | 1% |
+| Stages with the same tables and output row count, whatever their columns | 11,000 beyond the first of each | 4%. It includes scans that now read buckets |
+| A per-shipment aggregate of the events, for 28 queries | 9,600 | 3%, less its own layout. The queries' date ranges differ, so it would be per shipment and day |
+| Events with their shipment's columns, for 63 stages | 35,800, of which the join is a part | Joins and all key tables are [19%](roofline.md) of task time, so about 2%. Each added column costs 1,400 to fill |
+| Results of the previous night | 33 of 300 texts repeat | Their tables change every night |
+
+So a next night saves its fills and little else: (286 - 65) / 286 is 0.77. Cheaper queries lower that ratio, but half needs them to cost no more than the fills.
+
+## Not built
+
+- **Filter bits built once per partition.** A broadcast filter still costs each worker 70 ns per key. Filters per slice serve the joins on buckets, and the rest would save about 1%
+  of the night, mostly in q194 and q276.
+- **Larger hard cases.** With 8 times the rows on one worker of four threads, two global `ntile`s took 9.7 times the CPU time, the shared CTE 13.8 times and the NULL partition key 16.6 times
+  (one run on a busy host). The last two read their shuffle 2.5 and 10 times over, and spill.

@@ -49,7 +49,7 @@ import org.jspecify.annotations.Nullable;
  * values, {@link WindowSplitter} divides that window.
  *
  * <p>Each row is expanded once per counted argument, and once more for all other calls, with NULL
- * in the other arguments.
+ * in the other arguments. Counts, sums and extremes beside one counted argument need no expansion.
  */
 final class QuantileSplitter {
   private static final Set<AggregateHandle> QUANTILE_FUNCTIONS =
@@ -61,6 +61,9 @@ final class QuantileSplitter {
 
   /** The argument of each expansion; none for the calls that count no values. */
   private final List<List<Column>> groupings;
+
+  /** Whether the other calls run per counted value, and the upper aggregate merges the results. */
+  private final boolean mergesOtherCalls;
 
   private final Map<List<Expression>, Column> expandedColumns = new LinkedHashMap<>();
   private final Set<Column> valueKeys = new LinkedHashSet<>();
@@ -91,7 +94,19 @@ final class QuantileSplitter {
   private QuantileSplitter(Aggregate aggregate, ColumnAllocator allocator) {
     this.aggregate = aggregate;
     this.allocator = allocator;
-    groupings = Lists.union(Lists.map(aggregate.calls(), this::getGrouping), List.of());
+    List<List<Column>> allGroupings =
+        Lists.union(Lists.map(aggregate.calls(), this::getGrouping), List.of());
+    List<List<Column>> countedGroupings =
+        Lists.filter(allGroupings, grouping -> !grouping.isEmpty());
+    mergesOtherCalls =
+        countedGroupings.size() == 1
+            && aggregate.calls().stream()
+                .filter(call -> getGrouping(call).isEmpty())
+                .allMatch(call ->
+                    !call.isDistinct()
+                        && call.orderBy().isEmpty()
+                        && DistinctAggregateSplitter.getMergeFunction(call) != null);
+    groupings = mergesOtherCalls ? countedGroupings : allGroupings;
     steps.add(new Step(valueOrder));
   }
 
@@ -214,10 +229,13 @@ final class QuantileSplitter {
         });
   }
 
-  /** One lower group has the whole result, and the others have NULL or 0. */
+  /** With an expansion, one lower group has the whole result, and the others have NULL or 0. */
   private Expression addOtherCall(AggregateCall call) {
     Column result = allocator.createColumn(call.outputs().getFirst().type());
-    Column filter = expandColumn(List.of(), call.filter() == null ? Literal.TRUE : call.filter());
+    Column filter =
+        mergesOtherCalls
+            ? call.filter()
+            : expandColumn(List.of(), call.filter() == null ? Literal.TRUE : call.filter());
     lowerCalls.put(
         List.of(result),
         new AggregateCall(
@@ -228,7 +246,13 @@ final class QuantileSplitter {
             filter,
             call.orderBy(),
             List.of(result)));
-    upperCalls.add(Aggregates.createResultMerge(AggregateHandle.MAX, result, allocator));
+    upperCalls.add(
+        Aggregates.createResultMerge(
+            mergesOtherCalls
+                ? Objects.requireNonNull(DistinctAggregateSplitter.getMergeFunction(call))
+                : AggregateHandle.MAX,
+            result,
+            allocator));
     return Aggregates.convertMergedResult(call, upperCalls.getLast().outputs().getFirst());
   }
 

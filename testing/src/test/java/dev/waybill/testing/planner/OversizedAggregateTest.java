@@ -29,6 +29,8 @@ class OversizedAggregateTest extends OversizedGroupFixture {
         "SELECT median(amount), quantile_cont(gauge, 0.99), quantile_disc(note, 0.3), count(*) FROM readings",
         "SELECT median(amount), mad(gauge), count(*), count(DISTINCT site), sum(id) FROM readings WHERE id % 7 = 8",
         "SELECT site, quantile_cont(price, [0, 0.37, 1]), median(price) FILTER (amount > 30), stddev_samp(gauge) FROM readings GROUP BY site",
+        "SELECT site, median(amount), count(*), count(note), sum(id) FILTER (amount IS NULL), max(gauge), min(note) FROM readings GROUP BY site",
+        "SELECT mad(gauge), count(*), sum(price), max(zero) FROM readings WHERE id % 7 = 8",
         "SELECT site % 3, mad(amount), mad(price), mad(gauge) FILTER (id > 1490), median(amount) FROM readings GROUP BY ALL",
         "SELECT region, percentile_cont(0.25) WITHIN GROUP (ORDER BY gauge DESC), count(DISTINCT tick), list(id ORDER BY id) FILTER (id < 9) FROM readings LEFT JOIN sites USING (site) GROUP BY ROLLUP (region)",
         "SELECT mode(site), mode(id // 1000 + 5) FILTER (id > 900), mode(id) FILTER (id < 0) FROM readings"
