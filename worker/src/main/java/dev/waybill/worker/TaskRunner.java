@@ -232,8 +232,8 @@ final class TaskRunner implements WorkerBackend, AutoCloseable {
 
   @Override
   public void releaseShuffle(StageId shuffleId) {
-    outputUploader.cancelUploads(shuffleId);
     shuffle.getStore().releaseShuffle(shuffleId);
+ outputUploader.cancelUploads(shuffleId);
     environment.directories().getDiskSpace().forgetStage(shuffleId);
   }
 

@@ -73,7 +73,8 @@ class WorkerReplacementTest extends EventLakeFixture {
     if (uploadPolicy.equals("false")) {
       assertThat(getMetric(Metric.SHUFFLE_UPLOADED_BYTES)).isZero();
     }
-    if (drains) {
+    // An upload that a stopped worker commits late is left to the periodic sweep.
+if (drains) {
       Polling.waitUntil(
           "the copies are deleted", () -> store.listObjects(StoreKeys.OUTPUTS_DIRECTORY).isEmpty());
     }

@@ -1,5 +1,7 @@
 package dev.waybill.worker.upload;
 
+import com.google.common.collect.HashBasedTable;
+import com.google.common.collect.Table;
 import com.google.common.primitives.Longs;
 import dev.waybill.common.error.WaybillException;
 import dev.waybill.common.io.ByteOutput;
@@ -40,8 +42,7 @@ public final class OutputUploader {
   private final ShuffleService shuffle;
   private final StoreUploader uploader;
   private final AtomicLong objectCount = new AtomicLong();
-  private final Map<CompletableFuture<Void>, StageId> shuffleIdsByUpload =
-      new ConcurrentHashMap<>();
+  private final Table<StageId, String, CompletableFuture<Void>> queuedUploads = HashBasedTable.create();
 
   public OutputUploader(ObjectStore store, ShuffleService shuffle, StoreUploader uploader) {
     this.store = store;
@@ -54,7 +55,7 @@ public final class OutputUploader {
    *
    * @param value see {@link StoreUploader#submitUpload}
    */
-  public CompletableFuture<Long> uploadOutputs(OutputSet outputs, double value) {
+  public synchronized CompletableFuture<Long> uploadOutputs(OutputSet outputs, double value) {
     // Readers prefer later objects, so the names ascend.
     String key =
         "%s/%016x"
@@ -62,21 +63,25 @@ public final class OutputUploader {
                 StoreKeys.getOutputDirectory(outputs.shuffleId(), outputs.incarnation()),
                 objectCount.incrementAndGet());
     var objectSize = new AtomicLong();
-    CompletableFuture<Void> upload =
-        uploader.submitUpload(value, () -> objectSize.set(writeObject(key, outputs)));
-    shuffleIdsByUpload.put(upload, outputs.shuffleId());
-    return upload
-        .whenComplete((_, _) -> shuffleIdsByUpload.remove(upload))
-        .thenApply(_ -> objectSize.get());
+    CompletableFuture<Void> upload = uploader.submitUpload(value, () -> {
+      markStarted(outputs.shuffleId(), key);
+      objectSize.set(writeObject(key, outputs));
+    });
+    queuedUploads.put(outputs.shuffleId(), key, upload);
+    return upload.thenApply(_ -> objectSize.get());
   }
 
-  /** Withdraws the queued uploads of a shuffle that is about to be released. */
-  public void cancelUploads(StageId shuffleId) {
-    shuffleIdsByUpload.forEach((upload, id) -> {
-      if (id.equals(shuffleId)) {
-        upload.cancel(false);
-      }
-    });
+  /**
+   * Withdraws the queued uploads of a released shuffle. A running one either fails or reports its
+   * object, which the leader then deletes.
+   */
+  public synchronized void cancelUploads(StageId shuffleId) {
+    queuedUploads.row(shuffleId).values().forEach(upload -> upload.cancel(false));
+    queuedUploads.row(shuffleId).clear();
+  }
+
+  private synchronized void markStarted(StageId shuffleId, String key) {
+    queuedUploads.remove(shuffleId, key);
   }
 
   private long writeObject(String key, OutputSet outputs) {
