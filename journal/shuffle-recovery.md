@@ -13,7 +13,7 @@ every reader of its stage, and its recomputation needed inputs that had been rel
 | How long does it wait? | Until the leader cancels it; until a timeout; **until it has blocked a core for as long as it had computed** | The worker decides alone. A wait is free while another task uses the core or none is queued, and no deadlock is possible |
 | Which tasks start during a repair? | None; all, and let them fail; **those with local inputs, and others on idle slots once the repair runs** | Failing would cost one attempt per stage, worker and loss, more than the night has tasks. A success reports the range that needs no fetch |
 | How does a table name the store? | Keep the dead writer and let readers fall back; **a dictionary entry with the negated worker id** | A fallback waits for a timeout on a silent host, and a new leader could not tell what is stored. With an entry, a move is an ordinary delta, and slow, draining and lost workers are one case |
-| What is uploaded? | The runs with their indexes; **chunks in partition order** | A reader needs one request instead of one per run, and verifies the same checksums. A split by map cannot use such an object |
+| What is uploaded? | The runs with their indexes; **chunks in partition order** | A reader needs one request instead of one per run, and verifies the same checksums. A split by map needs objects that end where it does |
 | When? | At the seal; **whenever the expected loss reaches the cost** | Stages on buckets stay open for minutes, so sealed outputs are too late. The same rule gives the interval between increments |
 
 ## The cost of an upload
@@ -58,9 +58,11 @@ writing a shuffle 10, which is unfavorable to uploads. Rows are single seeded ru
 - I set the threshold to the measured 13 ns per byte. Uploads grew fivefold and the repeated work did not shrink, because forecasts are too long
   and a queued upload protects nothing. It is 20 again.
 - I expected splits of skewed partitions to be rare enough to ignore. The first real night had 11 failures of them, one per lost writer and task, which
-  would have exhausted a task's 20 retries. One failed read now ends the use of the store for its stage.
+  would have exhausted a task's 20 retries. One failed read now discards all copies of its stage, and uploads are divided where a started reader splits.
 - A task that could not start stayed pending in the cycle over buckets, which then visited every stage and bucket after each event. The simulation
   ran seven times slower. Such a task now waits for the next tick.
+- `WorkerReplacementTest` failed twice because its short run ended before a drain had moved anything. I enlarged the run and allowed more rounds, which hid the cause: a drain took
+  three heartbeats. It now advances every tick, and the test has its first parameters again.
 - A drain first ran in each heartbeat of the draining worker, and published a table per reply. Halving 400 workers would have visited all tasks 400 times a second.
 
 ## Real processes
@@ -73,6 +75,27 @@ At scale 4 on a shared host the fault-free night takes 24 s, so a worker lives f
 | Scenario | Workers lost | Task CPU | Attempts | Wall time |
 |---|---|---|---|---|
 | A kill every 1.2 s | 57 | 1.60 | 1.45 | 2.9 |
+| A drain every 1.2 s, with 3 s of notice | 62 | 1.45 | 1.22 | 3.3 |
+| 30% killed at once | 4 | 1.16 | 1.10 | 1.3 |
+
+### The loaded night misses its target
+
+`c1fa273a` on 32 workers, with a worker and its disk lost every 30 s and `worker-lifetime=16m`, one run: **1,392 s against 659 s, or 2.1 times** instead of 1.3. It lost 44 workers, and all 263 compared digests were equal.
+
+| | Without faults | With losses |
+|---|---|---|
+| Sent, GB | 317 | 964: buckets up 117 and down 264, shuffle uploads 80, tables 157 instead of 78 |
+| Task CPU-seconds | 10,900 | 13,200 |
+| Compiler and other threads, CPU-seconds | 1,400 | 5,300 |
+| Discarded task time | | 9.5%: recomputation 3,346 slot-seconds, aborted attempts 426, scans for buckets 196 |
+| Slots idle for a recomputation | | 0.6% |
+
+Readers hardly waited and little was repeated. The hosts stayed 90% busy with three times the bytes and with new JVMs. The S3 model kept its objects on the workers' own disks and cores, so the
+capacity fell from 308 to 180 GB, and from about 800 s buckets were evicted and downloaded again. The simulation has neither cold JVMs nor that coupling, and predicted 1.3. There was no run with a notice, and none without uploads.
+
+### The simulated terabyte night
+
+A sixth of the queries on 400 simulated workers, with a loss every 18 s: 517 s against 419 s, or 1.23 times. Tasks took 1.02 times as long in all, and uploads another 3%.
 
 ## Aborted attempts without a fault
 

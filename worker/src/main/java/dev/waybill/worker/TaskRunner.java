@@ -233,7 +233,7 @@ final class TaskRunner implements WorkerBackend, AutoCloseable {
   @Override
   public void releaseShuffle(StageId shuffleId) {
     shuffle.getStore().releaseShuffle(shuffleId);
- outputUploader.cancelUploads(shuffleId);
+    outputUploader.cancelUploads(shuffleId);
     environment.directories().getDiskSpace().forgetStage(shuffleId);
   }
 

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.SetMultimap;
-import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import dev.waybill.common.setting.QuerySettings;
 import dev.waybill.common.thread.TaskTimes;
@@ -251,7 +250,12 @@ final class SimulatedWorker implements WorkerBackend {
           if (writer.equals(incarnation) && outputs.keySet().containsAll(ids)) {
             ids.forEach(id ->
                 cluster.store.objects.put(
-                    getOutputKey(writer, id), Longs.toByteArray(outputs.get(id))));
+                    getOutputKey(writer, id),
+                    ByteBuffer.allocate(Long.BYTES + 2 * Integer.BYTES)
+                        .putLong(outputs.get(id))
+                        .putInt(mapIndexes[0])
+                        .putInt(mapIndexes[mapIndexes.length - 1])
+                        .array()));
             result.complete((long) Long.BYTES * ids.size());
           }
         });
@@ -582,10 +586,15 @@ final class SimulatedWorker implements WorkerBackend {
       var id =
           new AttemptId(table.getShuffleId(), source.mapIndexes()[index], source.attempts()[index]);
       byte[] content = cluster.store.objects.get(getOutputKey(source.worker().incarnation(), id));
-      if (content == null) {
+      // As in a real object, the outputs of one upload can only be read together.
+      if (content == null
+          || IntStream.of(Long.BYTES, Long.BYTES + Integer.BYTES)
+              .anyMatch(offset ->
+                  Arrays.binarySearch(source.mapIndexes(), ByteBuffer.wrap(content).getInt(offset))
+                      < 0)) {
         throw new FetchException(table, source, true, false);
       }
-      sum += Longs.fromByteArray(content);
+      sum += ByteBuffer.wrap(content).getLong();
     }
     return sum;
   }

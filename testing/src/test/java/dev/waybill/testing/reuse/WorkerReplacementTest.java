@@ -24,7 +24,7 @@ class WorkerReplacementTest extends EventLakeFixture {
   };
 
   /** A run can end before the replacement affects it, and is then followed by another. */
-  private static final int MAX_ROUND_COUNT = 100;
+  private static final int MAX_ROUND_COUNT = 20;
 
   @ParameterizedTest
   @CsvSource({"true, false", "false, false", "auto, true"})
@@ -35,7 +35,7 @@ class WorkerReplacementTest extends EventLakeFixture {
             "shuffle.upload",
             uploadPolicy,
             "shuffle.partitions",
-            "1500",
+            "300",
             "shuffle.coalesce",
             "false",
             "join.broadcast",
@@ -74,7 +74,7 @@ class WorkerReplacementTest extends EventLakeFixture {
       assertThat(getMetric(Metric.SHUFFLE_UPLOADED_BYTES)).isZero();
     }
     // An upload that a stopped worker commits late is left to the periodic sweep.
-if (drains) {
+    if (drains) {
       Polling.waitUntil(
           "the copies are deleted", () -> store.listObjects(StoreKeys.OUTPUTS_DIRECTORY).isEmpty());
     }

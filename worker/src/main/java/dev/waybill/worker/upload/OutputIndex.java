@@ -62,7 +62,7 @@ record OutputIndex(UUID incarnation, List<Long> outputIds, List<Entry> entries) 
   }
 
   static OutputIndex decodeIndex(byte[] bytes) {
-    Checksums.verifyChecksum(bytes, 0, bytes.length, 0, "output index");
+    Checksums.verifyChecksum(bytes, 0, bytes.length, 0, "stored index");
     ByteBuffer buffer = ByteBuffer.wrap(bytes).position(Integer.BYTES);
     int version = buffer.getInt();
     if (version != VERSION) {

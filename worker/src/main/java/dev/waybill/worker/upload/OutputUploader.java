@@ -23,9 +23,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** Copies sets of this incarnation's map outputs to the store, one object per set. Thread-safe. */
@@ -42,7 +40,8 @@ public final class OutputUploader {
   private final ShuffleService shuffle;
   private final StoreUploader uploader;
   private final AtomicLong objectCount = new AtomicLong();
-  private final Table<StageId, String, CompletableFuture<Void>> queuedUploads = HashBasedTable.create();
+  private final Table<StageId, String, CompletableFuture<Void>> queuedUploads =
+      HashBasedTable.create();
 
   public OutputUploader(ObjectStore store, ShuffleService shuffle, StoreUploader uploader) {
     this.store = store;
@@ -63,10 +62,13 @@ public final class OutputUploader {
                 StoreKeys.getOutputDirectory(outputs.shuffleId(), outputs.incarnation()),
                 objectCount.incrementAndGet());
     var objectSize = new AtomicLong();
-    CompletableFuture<Void> upload = uploader.submitUpload(value, () -> {
-      markStarted(outputs.shuffleId(), key);
-      objectSize.set(writeObject(key, outputs));
-    });
+    CompletableFuture<Void> upload =
+        uploader.submitUpload(
+            value,
+            () -> {
+              markStarted(outputs.shuffleId(), key);
+              objectSize.set(writeObject(key, outputs));
+            });
     queuedUploads.put(outputs.shuffleId(), key, upload);
     return upload.thenApply(_ -> objectSize.get());
   }

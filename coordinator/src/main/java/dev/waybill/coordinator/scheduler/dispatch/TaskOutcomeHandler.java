@@ -227,11 +227,10 @@ public final class TaskOutcomeHandler {
       return;
     }
     LOGGER.info(
-        "Query {}: worker {} cannot read stage {} from worker {}: {}",
+        "Query {}: worker {} cannot read stage {}: {}",
         input.queryId,
         attempt.worker().getId(),
         input.plan.getId(),
-        sourceId,
         failure.getMessage());
     retryTask(
         attempt,
@@ -240,7 +239,8 @@ public final class TaskOutcomeHandler {
         failure.getMessage());
     WorkerState source = workers.findWorker(sourceId);
     if (failure.getIsOutputLost() && source == null) {
-      context.addToCounter(Metric.OUTPUTS_LOST, input.discardOutputs(input.outputs.abandonStore()));
+      context.addToCounter(
+          Metric.OUTPUTS_LOST, input.discardOutputs(input.outputs.abandonCopies()));
     } else if (failure.getIsOutputLost()) {
       context.addToCounter(
           Metric.OUTPUTS_LOST,

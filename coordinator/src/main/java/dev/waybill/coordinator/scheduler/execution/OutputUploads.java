@@ -79,12 +79,14 @@ public final class OutputUploads {
     if (nowMillis >= nextDrainMillis) {
       drainOutputs();
     }
-    if (nowMillis % INTERVAL_MILLIS != 0) {
-      return;
-    }
+    boolean isIntervalDue = nowMillis % INTERVAL_MILLIS == 0;
     for (QueryExecution query : stages.getQueries()) {
       for (StageConsumer consumer : query.getConsumers()) {
-        if (hasUploadCandidates(consumer.stage) && isUploadDue(consumer.stage, query)) {
+        boolean isForced =
+            consumer.stage.uploadPolicy == Policy.ALWAYS && consumer.stage.outputs.isComplete();
+        if ((isIntervalDue || isForced)
+            && hasUploadCandidates(consumer.stage)
+            && isUploadDue(consumer.stage, query)) {
           riskNanosByStageId.remove(consumer.stage.id);
           requestUploads(consumer.stage, this::isTrusted);
         }
@@ -246,9 +248,9 @@ public final class OutputUploads {
     stage
         .outputs
         .createUploadRequests(isSelectedWorkerId)
-        .forEach((workerId, request) -> {
+        .forEach((key, request) -> {
           uploadedStageIds.add(stage.id);
-          WorkerState writer = Objects.requireNonNull(workers.findWorker(workerId));
+          WorkerState writer = Objects.requireNonNull(workers.findWorker(key.workerId()));
           Objects.requireNonNull(writer.findAttachedChannel())
               .sendMessage(
                   CoordinatorMessage.newBuilder().setUploadRequest(request.setValue(value)));

@@ -5,6 +5,7 @@ import dev.waybill.common.error.WaybillException;
 import dev.waybill.common.setting.QuerySettings;
 import dev.waybill.common.setting.QuerySettings.Policy;
 import dev.waybill.coordinator.cluster.Metric;
+import dev.waybill.coordinator.planning.PartitionLayout;
 import dev.waybill.coordinator.planning.PlannedStage;
 import dev.waybill.coordinator.planning.TaskLayout;
 import dev.waybill.coordinator.record.StageLayout;
@@ -13,6 +14,7 @@ import dev.waybill.coordinator.scheduler.worker.WorkerRegistry;
 import dev.waybill.coordinator.scheduler.worker.WorkerState;
 import dev.waybill.metadata.StageId;
 import dev.waybill.plan.bucket.FileGroup;
+import dev.waybill.plan.node.ShuffleRead;
 import dev.waybill.protocol.FetchRange;
 import dev.waybill.protocol.message.SealReply;
 import dev.waybill.protocol.message.TaskReport;
@@ -133,6 +135,12 @@ public final class StageExecution {
     inputState = new StageInputs(inputs, layout);
 
     inputs.forEach(input -> input.readerCount++);
+    for (ShuffleRead read : plan.reads()) {
+      if (read.mode() == ShuffleRead.Mode.SPLITTABLE
+          && layout instanceof PartitionLayout partitions) {
+        inputs.get(plan.inputStageIds().indexOf(read.stageId())).outputs.divideUploads(partitions);
+      }
+    }
   }
 
   public StageState getState() {

@@ -1,5 +1,6 @@
 package dev.waybill.coordinator.scheduler.stage;
 
+import dev.waybill.coordinator.planning.PartitionLayout;
 import dev.waybill.coordinator.record.SavedResult;
 import dev.waybill.coordinator.record.StageCheckpoint;
 import dev.waybill.coordinator.scheduler.worker.PublishedTable;
@@ -29,6 +30,12 @@ import org.jspecify.annotations.Nullable;
 
 /** The accepted attempt of each task of a stage, and the table versions published from them. */
 public final class StageOutputs {
+  /** A stage stops uploading after this many failed reads, each of which costs a reader a retry. */
+  private static final int MAX_STORE_FAILURE_COUNT = 3;
+
+  /** The outputs of one worker that form one object. */
+  public record UploadKey(int workerId, int splitStart) {}
+
   /** An output that its writer still has, while its task runs again. */
   private record WithheldOutput(WorkerEntry writer, int attempt) {}
 
@@ -49,11 +56,14 @@ public final class StageOutputs {
 
   private final BitSet storedTasks = new BitSet();
 
+  /** The maps at which the split of a skewed partition starts. No object spans one. */
+  private final BitSet splitStarts = new BitSet();
+
   private int taskCount;
   private int outputCount;
   private @Nullable PublishedTable publishedTable;
   private boolean isPublished;
-  private boolean isStoreAbandoned;
+  private int storeFailureCount;
 
   StageOutputs(StageId stageId, int taskCount, int partitionCount) {
     this.stageId = stageId;
@@ -147,12 +157,17 @@ public final class StageOutputs {
 
   /** Returns the number of outputs whose upload was not requested. */
   public int countUploadCandidates() {
-    return isStoreAbandoned ? 0 : outputCount - requestedTasks.cardinality();
+    return storeFailureCount >= MAX_STORE_FAILURE_COUNT
+        ? 0
+        : outputCount - requestedTasks.cardinality();
   }
 
-  /** Returns one request per selected worker for those outputs, and records them as requested. */
-  public Map<Integer, OutputUpload.Builder> createUploadRequests(IntPredicate isSelectedWorkerId) {
-    Map<Integer, OutputUpload.Builder> requests = new LinkedHashMap<>();
+  /**
+   * Returns the requests of the selected workers for those outputs, and records them as requested.
+   */
+  public Map<UploadKey, OutputUpload.Builder> createUploadRequests(
+      IntPredicate isSelectedWorkerId) {
+    Map<UploadKey, OutputUpload.Builder> requests = new LinkedHashMap<>();
     for (int taskIndex = requestedTasks.nextClearBit(0);
         taskIndex < taskCount;
         taskIndex = requestedTasks.nextClearBit(taskIndex + 1)) {
@@ -161,7 +176,8 @@ public final class StageOutputs {
         requestedTasks.set(taskIndex);
         requests
             .computeIfAbsent(
-                writer.workerId(), _ -> OutputUpload.newBuilder().setShuffleId(stageId.value()))
+                new UploadKey(writer.workerId(), splitStarts.previousSetBit(taskIndex)),
+                _ -> OutputUpload.newBuilder().setShuffleId(stageId.value()))
             .addMapIndexes(taskIndex)
             .addAttempts(attempts[taskIndex]);
       }
@@ -179,19 +195,41 @@ public final class StageOutputs {
                   && writer.workerId() == workerId
                   && attempts[upload.getMapIndexes(index)] == upload.getAttempts(index);
             });
-    if (isCurrent && !isStoreAbandoned) {
+    if (isCurrent
+        && storeFailureCount < MAX_STORE_FAILURE_COUNT
+        && splitStarts.previousSetBit(upload.getMapIndexesList().getLast())
+            <= upload.getMapIndexes(0)) {
       upload.getMapIndexesList().forEach(storedTasks::set);
     }
   }
 
   /**
-   * Stops using the store after a reader could not, because its other objects would probably fail
-   * too. Returns the tasks whose outputs are only there.
+   * Forgets all copies after a reader could not use one, because the others would probably fail
+   * too. Returns the tasks whose outputs are only in the store.
    */
-  public IntStream abandonStore() {
-    isStoreAbandoned = true;
-    storedTasks.clear();
+  public IntStream abandonCopies() {
+    storeFailureCount++;
+    forgetCopies();
     return findOutputsOn(holderId -> holderId < 0);
+  }
+
+  /** Divides later uploads at the maps where the splits of {@code reader} start. */
+  void divideUploads(PartitionLayout reader) {
+    IntStream.range(0, reader.getTaskCount())
+        .map(index -> reader.getInput(index).mapStart())
+        .filter(mapStart -> mapStart > 0)
+        .forEach(splitStarts::set);
+    if (!splitStarts.isEmpty()) {
+      forgetCopies();
+    }
+  }
+
+  private void forgetCopies() {
+    findOutputsOn(holderId -> holderId > 0)
+        .forEach(taskIndex -> {
+          requestedTasks.clear(taskIndex);
+          storedTasks.clear(taskIndex);
+        });
   }
 
   /** Allows new requests for the uploads whose replies were lost with a connection. */
