@@ -72,6 +72,24 @@ class OutputUploadTest {
     assertThat(cluster.getMetric(Metric.SHUFFLE_UPLOADED_BYTES) > 0).isEqualTo(isUploadExpected);
   }
 
+  @Test
+  void dividesTheCopiesOfAShuffleWhoseReaderSplitsAPartition() {
+    SimulatedCluster cluster = startCluster(SchedulerOptions.DEFAULTS);
+    cluster.taskDurationMillis = task -> task.getPlanStageId() == 0 ? 10 : 5000;
+    SimulatedClient client =
+        cluster.submitQuery(SyntheticQuery.createSkewSplit(TASK_COUNT).uploadOutputs());
+    cluster.runUntil(() -> cluster.getCompletedTasks(0).size() == TASK_COUNT);
+    cluster.events.runFor(2000);
+
+    cluster.getWorker("worker-1").process.crash();
+    cluster.awaitSuccess(client);
+
+    assertThat(cluster.getCompletedTasks(1))
+        .anyMatch(task -> task.assignment().input().hasMapRange());
+    assertThat(cluster.getMetric(Metric.OUTPUTS_MOVED_TO_STORE)).isPositive();
+    assertThat(cluster.getCompletedTasks(0)).hasSize(TASK_COUNT);
+  }
+
   private static SimulatedCluster startCluster(SchedulerOptions options) {
     var cluster = SimulatedCluster.start(options, 4, 1);
     cluster.taskDurationMillis = _ -> 5000;

@@ -115,6 +115,15 @@ final class SyntheticQuery {
         new SyntheticQuery(fileCount, fileBytes, rowsPerFile, fileCount), stageCount, volume);
   }
 
+  /** Returns a scan of {@code fileCount} files, and a stage that splits its skewed partition. */
+  static SyntheticQuery createSkewSplit(int fileCount) {
+    var query = new SyntheticQuery(fileCount, FILE_BYTES, fileCount);
+    query.settings.put("scan.coalesce", "false");
+    query.addStage(List.of(createScan()), Volume.SKEWED, false, false);
+    query.addStage(List.of(createRead(0, ShuffleRead.Mode.SPLITTABLE)), Volume.TINY, true, false);
+    return query;
+  }
+
   private static SyntheticQuery addChain(SyntheticQuery query, int stageCount, Volume volume) {
     for (int stageId = 0; stageId < stageCount; stageId++) {
       query.addStage(
