@@ -44,12 +44,36 @@ With later builds, and one of the eight workers killed and replaced by an empty 
 | No loss, stored (a slightly earlier build) | 50 | 271 | 0 | 2.8 |
 | Four losses, not stored | 64 | 365 | 84 | 5.7 |
 | Four losses, stored | 61 | 311 | 0 | 4.3 |
+| Half drain at 19 s; the ideal is 71 s | 72 | 271 | 0 | 4.2 |
+| Doubled at 23 s; the ideal is 34 s | 39 | 312 | 0 | 3.1 |
+| First night, stored | 42 | 272 | 0 | 2.8 |
+| The next night, on new workers | 45 | 264 | 0 | 2.0 |
+
+The doubled night misses 1.1 times the ideal. Its eight new processes compile their code during most of the remaining time.
 
 An upload costs a worker 3.7 CPU-seconds per GB, which is 1.5% of that night, and the noise hides it. On hosts whose links are tunnels on their own cores, a byte costs 13 to 19 s per GB,
 so the **computed** cost is 6% to 9% of the loaded night. One scan after a loss costs about as much. `auto` therefore uploads from the first loss on, or if a loss is expected, and a cluster without losses pays nothing.
 
-**The next night misses 0.7 of a first night:** it takes 0.77 of the task time. A next night on the same workers took 0.73 before, because the fills are only a fifth of a night. New workers also
-download 0.9 lakes of column chunks and compile their code again. The rest needs results that are reused per file group.
+**The next night misses 0.7 of a first night.** It took 0.77 of the task time, and 0.97 with the later build, whose first night is faster. Its fills shuffle 0.2 GB instead of 2.1, but fills are only a sixth of a night,
+and a download of their buckets takes half of their slot time. A next night on the same workers took 0.73 before. New workers also download 0.9 lakes of column chunks and compile their code again, and
+the next night has other ad hoc queries, of which one shuffles 1.6 GB; they were not also run as a first night. The rest needs results that are reused per file group.
+
+## On real hosts
+
+The loaded night with a worker and its disk replaced every 30 s took **1,392 s, or 2.1 times** the 659 s without faults; the target is 1.3. One run each, of builds half an hour apart. It had 44 losses, and the 263 compared digests were equal.
+No table was scanned again as a whole: building buckets again took 196 of 41,600 slot-seconds. The hosts stayed 90% busy, because they sent 964 GB instead of 317.
+
+| Bytes | GB | Cause |
+|---|---|---|
+| Buckets uploaded | 117 | Once each |
+| Buckets downloaded | 264 | 6 GB per loss, or about twice a worker's share: the heirs download it, and then the replacement. The model of S3 keeps its objects on the workers' disks, so their capacity fell from 308 to 147 GB, and late in the night buckets were evicted and downloaded again |
+| Tables downloaded | 157 instead of 78 | Each replacement starts without column chunks |
+| Shuffles uploaded | 80 | |
+
+Not built: keep a newcomer without buckets until the next loss, and give it those. Each bucket then moves once, but one worker downloads them all while their tasks wait. Or let the heirs download only
+the entries that a task opens before the replacement arrives. Either should be measured against a store that does not share the workers' cores and disks.
+
+**Simulated,** the terabyte night with a loss every 18 s takes 688 s against 546, or 1.26 times, both with stored buckets. That model charges a copy far less than these hosts do, and no compilation.
 
 ## The replacement's backlog
 
