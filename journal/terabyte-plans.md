@@ -119,6 +119,12 @@ Ceilings from the stages of the terabyte night, whose tasks and shuffles cost 28
 
 So a next night saves its fills and little else: (286 - 65) / 286 is 0.77. Cheaper queries lower that ratio, but half needs them to cost no more than the fills.
 
+## Task inputs at 40 TB
+
+With synthetic statistics, ten reads in eight plans are estimated above 10 GB for their largest key. All read a partial aggregate by customer, whose estimate keeps the 30% of one
+customer although the operator reduces a frequent key to a few rows per task. That was read from the plans, not run. Two further plans broadcast 10 GB for a runtime filter, because only
+the key's width was priced. The whole row now is.
+
 ## Not built
 
 - **Filter bits built once per partition.** A broadcast filter still costs each worker 70 ns per key. Filters per slice serve the joins on buckets, and the rest would save about 1%

@@ -239,7 +239,7 @@ public final class CostModel {
 
   /** Returns the cost of building and applying a runtime filter, or infinity if it is too large. */
   public double getRuntimeFilterCost(
-      double sourceRowCount, double keyWidth, double targetRowCount) {
+      double sourceRowCount, double sourceWidth, double targetRowCount) {
     if (sourceRowCount * Long.BYTES > broadcastLimitBytes) {
       return Double.POSITIVE_INFINITY;
     }
@@ -248,7 +248,7 @@ public final class CostModel {
             + getCacheMissCost(sourceRowCount * FILTER_ENTRY_BYTES) / OVERLAPPING_FILTER_MISS_COUNT;
     return shape.workerCount()
             * sourceRowCount
-            * (FILTER_BUILD_COST + getNetworkCost(keyWidth) + accessCost)
+            * (FILTER_BUILD_COST + getNetworkCost(sourceWidth) + accessCost)
         + targetRowCount * accessCost;
   }
 

@@ -254,14 +254,24 @@ final class RuntimeFilterPlanner {
       savedCost += CostModel.getCopyCost(prunedRowCount, Long.BYTES);
     }
     return savedCost
-        - costModel.getRuntimeFilterCost(source.rowCount(), source.getRowWidth(), input.rowCount());
+        - costModel.getRuntimeFilterCost(
+            source.rowCount(),
+            sourceNode.findNodes(ShuffleRead.class).stream()
+                .mapToDouble(this::getWrittenWidth)
+                .max()
+                .orElse(0),
+            input.rowCount());
+  }
+
+  /** A reader fetches all columns of a shuffle, even if it decodes one. */
+  private double getWrittenWidth(ShuffleRead read) {
+    return estimator.estimateNode(graph.getStage(read.stageId()).root()).getRowWidth();
   }
 
   /** Returns the cost of reading the buckets or the partitions of {@code source} once more. */
   private double getReadCost(PlanNode source) {
     if (source instanceof ShuffleRead read) {
-      Estimate written = estimator.estimateNode(graph.getStage(read.stageId()).root());
-      return costModel.getExchangeCost(estimator.estimateRowCount(read), written.getRowWidth());
+      return costModel.getExchangeCost(estimator.estimateRowCount(read), getWrittenWidth(read));
     }
     if (source.inputs().isEmpty() || source instanceof Filter(Scan _, _)) {
       Estimate scanned = estimator.estimateNode(source);
