@@ -81,6 +81,8 @@ class StatementFormsTest extends SparkScriptFixture {
           SELECT input_file_name() FROM (SELECT 1 UNION SELECT 2) | input_file_name after
           SELECT 1 !> 2 | The operator !>
           SELECT CAST(NULL AS STRUCT<>) | A struct without fields
+          SELECT struct(a x) FROM (SELECT 1 AS a) | A field name without AS
+          SELECT array(struct(a AS b, abs(a) + 1 `x y`, 2)) FROM (SELECT 1 AS a) | A field name without AS
           COMMENT ON DATABASE d IS 'x' | COMMENT ON DATABASE
           DROP TEMPORARY VARIABLE x | DROP TEMPORARY VARIABLE
           EXPLAIN COST SELECT 1 | EXPLAIN COST

@@ -130,6 +130,10 @@ final class SyntaxErrors {
       return SqlException.createUnsupported(
           offendingToken, "An unquoted name that starts with a digit");
     }
+    if (isBareFieldName(tokens, offendingToken.getTokenIndex())) {
+      return SqlException.createUnsupported(
+          offendingToken, "A field name without AS, instead of struct(value AS name),");
+    }
     String cause =
         switch (offendingToken.getType()) {
           case SqlLexer.UNTERMINATED_QUOTE -> "the string or quoted name has no closing quote";
@@ -151,6 +155,25 @@ final class SyntaxErrors {
         && (!tokens.get(index).getText().matches("\\d+")
             || (tokens.get(index).getStopIndex() + 1 == tokens.get(index + 1).getStartIndex()
                 && tokens.get(index + 1).getText().matches("\\w+")));
+  }
+
+  /** Returns whether the token at {@code index} is a name that ends an argument of struct. */
+  private static boolean isBareFieldName(List<Token> tokens, int index) {
+    if (index + 1 >= tokens.size()
+        || !tokens.get(index).getText().matches("\\w+|`.*`")
+        || !tokens.get(index + 1).getText().matches("[,)]")) {
+      return false;
+    }
+    int depth = 0;
+    for (int previous = index - 1; previous > 0; previous--) {
+      String text = tokens.get(previous).getText();
+      if (text.equals(")")) {
+        depth++;
+      } else if (text.equals("(") && depth-- == 0) {
+        return tokens.get(previous - 1).getType() == SqlLexer.STRUCT;
+      }
+    }
+    return false;
   }
 
   /** Has the first tokens of the statement, and all that follow them if the error is near. */
