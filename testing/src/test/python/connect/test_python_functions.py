@@ -9,7 +9,9 @@ import decimal
 import os
 import pathlib
 import random
+import re
 import socket
+import subprocess
 import tempfile
 import time
 import unittest
@@ -63,6 +65,7 @@ class ScalarTest(SessionTestCase):
             ("binary", "é", "é".encode()),
             ("decimal(4,1)", decimal.Decimal("1.25"), decimal.Decimal("1.3")),
             ("decimal(4,1)", 1.25, None),
+            ("decimal(4,1)", decimal.Decimal("NaN"), None),
             ("array<int>", (1, "a"), [1, None]),
             ("struct<a:int,b:string>", {"b": 1, "a": 2}, Row(a=2, b="1")),
         ]
@@ -71,6 +74,8 @@ class ScalarTest(SessionTestCase):
         self.assertEqual(list(self.spark.range(1).select(columns).first()), [expected for _, _, expected in cases])
         with self.assertRaises(PySparkException):
             self.spark.range(1).select(F.udf(lambda: numpy.float64(1), "double")()).collect()
+        with self.assertRaises(PySparkException):
+            self.spark.range(1).select(F.udf(lambda: decimal.Decimal("999.95"), "decimal(4,1)")()).collect()
 
     def test_equals_the_built_in_expressions_over_many_batches(self):
         @F.pandas_udf("string")
@@ -136,6 +141,27 @@ class ScalarTest(SessionTestCase):
         midnight = F.pandas_udf(lambda times: times.dt.floor("D"), "timestamp")("start")
 
         self.assertEqual(collect_rows(frame.select(hour, F.unix_seconds(midnight))), [(9, -9 * 3600)])
+
+    def test_passes_arrow_timestamps_in_the_time_zone_of_the_session(self):
+        def extract_hours(times):
+            return pyarrow.compute.hour(times)
+
+        def extract_nested_hours(rows):
+            return extract_hours(rows.field("stops").items.flatten())
+
+        for time_zone, expected in [("Asia/Tokyo", 9), ("-03:00", 21)]:
+            self.spark.conf.set("spark.sql.session.timeZone", time_zone)
+            frame = self.spark.sql("SELECT timestamp_seconds(0) AS start")
+            nested = F.struct(F.create_map(F.lit("a"), F.array("start")).alias("stops"))
+
+            result = frame.select(
+                F.arrow_udf(extract_hours, "bigint")("start"),
+                F.arrow_udf(extract_nested_hours, "bigint")(nested),
+                F.unix_seconds(F.arrow_udf(lambda times: times, "timestamp")("start")),
+                F.unix_seconds(F.udf(lambda value: value, "timestamp")("start")),
+            )
+
+            self.assertEqual(collect_rows(result), [(expected, expected, 0, 0)])
 
     def test_imports_an_added_module(self):
         def call_module(value):
@@ -295,6 +321,26 @@ class IsolationTest(SessionTestCase):
         with self.assertRaisesRegex(PythonException, "(?s)exceeded python.timeout"):
             self.call_function(sleep_forever)
 
+    def test_kills_the_orphaned_descendants_of_a_crashed_function(self):
+        def start_orphan():
+            print("pid", subprocess.Popen(["sleep", "600"]).pid)
+            os._exit(1)
+
+        def is_running(process_id):
+            try:
+                return bool(pathlib.Path(f"/proc/{process_id}/cmdline").read_bytes())
+            except (FileNotFoundError, ProcessLookupError):
+                return False
+
+        with self.assertRaises(PythonException) as failure:
+            self.call_function(start_orphan)
+        process_id = re.search(r"pid (\d+)", str(failure.exception))[1]
+
+        deadline = time.monotonic() + 30
+        while is_running(process_id):
+            self.assertLess(time.monotonic(), deadline, f"Process {process_id} is still running")
+            time.sleep(0.05)
+
     def test_interrupts_a_running_function(self):
         with ThreadPoolExecutor(1) as pool:
             action = pool.submit(self.call_function, lambda: time.sleep(10_000))
@@ -381,6 +427,9 @@ class EvaluationTest(SessionTestCase):
         self.spark.udf.register("identity", identity)
         self.assertRaisesRegex(
             PySparkException, "permanent view", self.spark.sql, "CREATE VIEW v AS SELECT identity(1)"
+        )
+        self.assertRaisesRegex(
+            PySparkException, "permanent function", self.spark.sql, "CREATE FUNCTION f() RETURNS INT RETURN identity(1)"
         )
         for feature, refused in frames.items():
             self.assertRaisesRegex(UnsupportedOperationException, feature, refused.collect)

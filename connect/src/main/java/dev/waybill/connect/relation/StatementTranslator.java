@@ -5,6 +5,7 @@ import dev.waybill.connect.type.Refusals;
 import dev.waybill.connect.type.SqlText;
 import dev.waybill.sql.frontend.binder.SparkVocabulary;
 import dev.waybill.sql.frontend.parser.SqlParser.CreateContext;
+import dev.waybill.sql.frontend.parser.SqlParser.CreateFunctionContext;
 import dev.waybill.sql.frontend.parser.SqlParser.DescribeContext;
 import dev.waybill.sql.frontend.parser.SqlParser.ExpressionContext;
 import dev.waybill.sql.frontend.parser.SqlParser.ExpressionItemContext;
@@ -51,6 +52,12 @@ public final class StatementTranslator {
       throw Refusals.createInvalid(
           "INVALID_TEMP_OBJ_REFERENCE",
           "A permanent view cannot call a Python function of the session");
+    } else if (statement instanceof CreateFunctionContext create
+        && create.TEMPORARY() == null
+        && translation.callsPython()) {
+      throw Refusals.createInvalid(
+          "INVALID_TEMP_OBJ_REFERENCE",
+          "A permanent function cannot call a Python function of the session");
     }
     return sql;
   }

@@ -20,6 +20,7 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -45,6 +46,7 @@ final class PythonProcess implements AutoCloseable {
 
   private final Path directory;
   private final Process process;
+  private final Thread groupKiller;
   private final Thread logReader;
   private volatile byte[] logTail = new byte[0];
 
@@ -108,6 +110,7 @@ final class PythonProcess implements AutoCloseable {
     responses =
         new DataInputStream(new BufferedInputStream(process.getInputStream(), BUFFER_BYTES));
     logReader = Thread.ofPlatform().daemon().name("python-log").start(this::readLog);
+    groupKiller = Thread.ofPlatform().daemon().name("python-exit").start(this::killGroupAfterExit);
   }
 
   boolean isAlive() {
@@ -118,23 +121,17 @@ final class PythonProcess implements AutoCloseable {
   void stopProcess() {
     process.descendants().forEach(ProcessHandle::destroyForcibly);
     process.toHandle().destroy();
-    var _ =
-        process
-            .onExit()
-            .orTimeout(EXIT_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
-            .whenComplete((_, _) -> process.toHandle().destroyForcibly());
+    CompletableFuture.delayedExecutor(EXIT_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+        .execute(() -> process.toHandle().destroyForcibly());
   }
 
   /** Waits for the end of a process that no longer responds, and returns its exit status. */
   int waitForExit() {
-    var _ =
-        process
-            .onExit()
-            .completeOnTimeout(process, EXIT_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
-            .join();
+    Uninterruptibles.joinUninterruptibly(groupKiller, EXIT_TIMEOUT);
     process.toHandle().destroyForcibly();
+    Uninterruptibles.joinUninterruptibly(groupKiller);
     Uninterruptibles.joinUninterruptibly(logReader, EXIT_TIMEOUT);
-    return process.onExit().join().exitValue();
+    return process.exitValue();
   }
 
   /** Returns the end of what the process has printed. */
@@ -146,8 +143,24 @@ final class PythonProcess implements AutoCloseable {
   public void close() {
     process.descendants().forEach(ProcessHandle::destroyForcibly);
     process.toHandle().destroyForcibly();
-    var _ = process.onExit().join();
+    Uninterruptibles.joinUninterruptibly(groupKiller);
     deleteDirectory(directory);
+  }
+
+  /**
+   * Acts as soon as the process has ended, before another group can have its id. {@link
+   * Process#onExit} may not complete while a descendant keeps the error stream open.
+   */
+  private void killGroupAfterExit() {
+    try {
+      process.waitFor();
+      new ProcessBuilder("/bin/sh", "-c", "kill -s KILL -- -" + process.pid())
+          .redirectError(ProcessBuilder.Redirect.DISCARD)
+          .start()
+          .waitFor();
+    } catch (IOException | InterruptedException e) {
+      LOGGER.warn("Cannot kill the process group {}: {}", process.pid(), e.toString());
+    }
   }
 
   static void deleteDirectory(Path directory) {

@@ -26,6 +26,7 @@ from waybill_coercion import create_array
 PYSPARK_VERSION = "4.1."
 MAX_OUTPUT_BYTES = 4 << 20
 MAX_OUTPUT_ROW_COUNT = 1 << 16
+ROW_TYPES = {PythonEvalType.SQL_BATCHED_UDF, PythonEvalType.SQL_ARROW_BATCHED_UDF}
 PARTITION_TYPES = {PythonEvalType.SQL_MAP_PANDAS_ITER_UDF, PythonEvalType.SQL_MAP_ARROW_ITER_UDF}
 DEFAULT_PARTITION_BATCH_ROW_COUNT = 10_000
 STRUCT_INPUT_TYPES = PARTITION_TYPES | {
@@ -127,6 +128,7 @@ class Call:
                 f"but the worker's PYSPARK_PYTHON is Python {python_version} with PySpark {pyspark.__version__}"
             )
         install_files(self.definition["file_names"], objects[1:], object_ids.decode().split())
+        self.time_zone: str = self.definition["config"]["spark.sql.session.timeZone"]
         self.inputs: collections.deque[pa.RecordBatch | None] = collections.deque()
         self.outputs: list[pa.Array] = []
         self.output_bytes = 0
@@ -162,6 +164,9 @@ class Call:
 
     def read_inputs(self) -> Iterator[pa.RecordBatch]:
         while (batch := self.inputs.popleft()) is not None:
+            schema = pa.schema(apply_time_zone(field, self.time_zone) for field in batch.schema)
+            if schema != batch.schema and self.definition["eval_type"] not in ROW_TYPES:
+                batch = batch.cast(schema)
             step = self.definition["max_row_count"] or batch.num_rows
             yield from (batch.slice(start, step) for start in range(0, batch.num_rows, step))
             self.needs_input = True
@@ -276,6 +281,21 @@ class Call:
         if self.definition["eval_type"] in STRUCT_INPUT_TYPES:
             return pa.record_batch([pa.StructArray.from_arrays(columns, names)], ["rows"])
         return pa.record_batch(columns, names)
+
+
+def apply_time_zone(field: pa.Field, time_zone: str) -> pa.Field:
+    """Arrow's functions, such as `hour`, use the zone in the type of an instant, which Spark sets to the session's."""
+    match field.type:
+        case pa.TimestampType(tz=str()):
+            return field.with_type(pa.timestamp(field.type.unit, time_zone))
+        case pa.StructType():
+            return field.with_type(pa.struct(apply_time_zone(child, time_zone) for child in field.type))
+        case pa.MapType():
+            children = [field.type.key_field, field.type.item_field]
+            return field.with_type(pa.map_(*(apply_time_zone(child, time_zone) for child in children)))
+        case pa.ListType():
+            return field.with_type(pa.list_(apply_time_zone(field.type.value_field, time_zone)))
+    return field
 
 
 def list_values(column: pa.Array) -> list[Any]:

@@ -109,8 +109,12 @@ def coerce_decimal(value: Any, data_type: types.DecimalType) -> decimal.Decimal 
     if not isinstance(value, decimal.Decimal):
         reject_value(value)
         return None
+    if value.is_nan():
+        return None
     rounded = value.quantize(decimal.Decimal(1).scaleb(-data_type.scale), context=DECIMAL_CONTEXT)
-    return rounded if rounded.copy_abs() < 10 ** (data_type.precision - data_type.scale) else None
+    if rounded.copy_abs() >= 10 ** (data_type.precision - data_type.scale):
+        raise OverflowError(f"The function returned {value}, which is out of the range of {data_type.simpleString()}")
+    return rounded
 
 
 def format_value(value: Any) -> str:

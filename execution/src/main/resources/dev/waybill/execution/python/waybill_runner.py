@@ -78,6 +78,8 @@ def serve_requests(requests: BinaryIO, responses: BinaryIO) -> None:
 
 def main() -> None:
     isolation, memory_bytes = sys.argv[1], int(sys.argv[2])
+    # The worker kills this process group, which also has the descendants whose parent has ended.
+    os.setsid()
     pipes = [os.dup(0), os.dup(1)]
     null_device = os.open(os.devnull, os.O_RDONLY)
     os.dup2(null_device, 0)

@@ -171,7 +171,11 @@ class MetastoreRightsTest {
   }
 
   private Storage describeText(String path) {
-    return new Storage(lake + "/" + path, "org.apache.hadoop.mapred.TextInputFormat", "org.apache.hadoop.hive.serde2.lazy.LazySimpleSerDe", Map.of());
+    return new Storage(
+        lake + "/" + path,
+        "org.apache.hadoop.mapred.TextInputFormat",
+        "org.apache.hadoop.hive.serde2.lazy.LazySimpleSerDe",
+        Map.of());
   }
 
   private void addUser(String name, Privilege privilege, String... targets) {
