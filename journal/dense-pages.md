@@ -89,3 +89,9 @@ because pieces of 1 KB are too short for the hardware's prefetching. One run tha
 | Touch the pieces first | 1.35 |
 | **Also clear the target first** | **1.12** |
 | Copy the pieces together, then gather | 1.12, and 0.62 for the inverse permutation, which all columns could share |
+
+## Outliers in a skewed run
+
+A range partitioning of nearly sorted input puts most of a run into a few partitions, and its late rows into one shared page across hundreds. The reader of each of those received
+that page of every run, and the merge heuristics saw only large mean blocks. On a worker of 640 MiB, each reader stage of a shuffle of 868 MB read 8,748 MB. With a limit on the
+partitions of a page, it reads 998 MB of 875, and the cheaper of the two stages takes 1.7 instead of 7.5 CPU-seconds (single runs).

@@ -19,6 +19,7 @@ final class RunEncoder {
 
   private static final int MAX_PAGE_BYTES = 128 * 1024;
   private static final int MAX_BLOCKS_PER_PAGE = SHARED_PAGE_ROWS;
+  private static final int MIN_PAGE_WIDTH_LIMIT = 16;
 
   private final PageEncoder pageEncoder;
   private final PartitionBuffer.SortedRows rows;
@@ -90,14 +91,18 @@ final class RunEncoder {
   /** Writes one page of consecutive small blocks and returns their number. */
   private int encodeSmallBlocks(
       int blockStart, int maxBlockEnd, int largeBlockRows, int sharedPageRows) {
-    int groupEnd = groups.findEnd((int) blocks.partitions()[blockStart]);
+    long firstPartition = blocks.partitions()[blockStart];
+    long partitionEnd =
+        Math.min(
+            groups.findEnd((int) firstPartition),
+            firstPartition + computeMaxPageWidth(sharedPageRows));
 
     long[] rowCounts = blocks.rowCounts();
     int blockEnd = blockStart;
     int rowCount = 0;
     while (blockEnd < maxBlockEnd
         && rowCounts[blockEnd] < largeBlockRows
-        && blocks.partitions()[blockEnd] < groupEnd
+        && blocks.partitions()[blockEnd] < partitionEnd
         && blockEnd - blockStart < MAX_BLOCKS_PER_PAGE
         && rowCount < sharedPageRows) {
       rowCount += (int) rowCounts[blockEnd];
@@ -110,6 +115,15 @@ final class RunEncoder {
       blocks.byteCounts()[blockIndex] = (long) (rowBytes * (int) rowCounts[blockIndex]) + 1;
     }
     return blockEnd - blockStart;
+  }
+
+  /**
+   * Returns the most partitions that a shared page spans. The reader of each receives the page, so
+   * the few outliers of a skewed run must not share one.
+   */
+  private long computeMaxPageWidth(int sharedPageRows) {
+    long runWidth = blocks.partitions()[blocks.blockCount() - 1] - blocks.partitions()[0] + 1;
+    return Math.max(MIN_PAGE_WIDTH_LIMIT, 2 * runWidth * sharedPageRows / rows.rowCount());
   }
 
   private boolean isGrouped() {
