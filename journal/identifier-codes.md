@@ -51,3 +51,8 @@ UUIDs, longer digests and codes with letters between their digits do not fit in 
 Runtime filters and partitioning still formatted the codes to hash their bytes. `StringHasher` defines the hash of a short string as a sum over
 its zero-padded words, which vectorized loops compute from the codes. In the night at scale 4, filters fell from 760 to 641 of 10,600 samples.
 Partitioning did not change (160 against 173), since its strings mostly come from files.
+
+## Other workloads
+
+The second night gains nothing: its profile has almost no samples in this code, and its long string keys still use the earlier packing. Codes of two
+words with a template would cover UUIDs; they are not built.

@@ -88,3 +88,32 @@ alternated runs. Each workload had 8 of a host's 32 cores and two workers of 8 G
 
 One query was slower in all three pairs: `a09`, a window on a string key, took 6.3 against 5.0 CPU-seconds. The probable cause is
 [string packing](shuffle-network.md), which was not isolated. A small `CREATE TABLE AS` still pays [70 ms for its Iceberg metadata](table-writes.md).
+
+## Against the release, after the identifier codes
+
+One quiet AMD EPYC host of 32 cores, local files, the default cluster, seed 9173, a new cluster per night. Medians and ranges of three alternated
+pairs. `5a22f243` also has that day's changes to plans, shuffles and buckets. All 588 results of every run have equal digests.
+
+| | `60ec7046` | `5a22f243` | Target |
+|---|---|---|---|
+| Night at scale 40, workers' CPU-seconds | 1,862 (1,849 to 2,233) | 1,585 (1,574 to 1,618): 85% | 50% |
+| Its makespan, s | 84 (72 to 96) | 68 (67 to 68) | |
+| Second night at scale 20, workers' CPU-seconds | 587 (584 to 618) | 619 (612 to 620): **105%** | 60% |
+| Its makespan, s | 23.2 (23.1 to 24.6) | **30.2** (24.8 to 31.9) | |
+
+I found no single cause of the second night's loss, and none for its makespan. In one profile of both builds at scale 3 on a busy host (9,886 and
+10,163 samples), compilation rose by 331, shuffle writers by 110, partitioning with its sketches by 91, sampling by 86, and join builds and final
+aggregates by 60. Scans, filters and probes fell by 319.
+
+TPC-H at scale 100 on such a host, one query at a time, first round, reuse off, before scans cut large files; answers were not compared:
+
+| | Waybill | DuckDB 2.0 |
+|---|---|---|
+| Seconds | 30.8 (30.7 to 31.7) | 37.3 (36.6 to 41.3) |
+| The host's CPU-seconds, with start-up | 688 | 1,079 |
+| Queries over a second in which Waybill is slower: 1, 10 | 2.5, 3.5 | 1.6, 2.1 |
+
+Tasks took 576 CPU-seconds, or 5,760 per TB of scale factor, so 32 cores need 18 s, and twice DuckDB's speed would require no idle time at all. Of 986 slot-seconds, 122 were
+stage tails, 93 planning, and 43 waits for one thread that builds a runtime filter or a broadcast table. The tails came partly from 100 files that became 100 tasks on
+32 slots; `SplitPlan` now cuts them into 96, whose gain I did not measure. At scale 5, scans are 75% of the profile and Snappy alone over half, so operators cannot close that gap.
+In TPC-DS at scale 4, scans are 55%.

@@ -1,5 +1,11 @@
 package dev.waybill.common.encoding;
 
+import static dev.waybill.common.io.HexDigits.BYTE_ONES;
+import static dev.waybill.common.io.HexDigits.LOWER_CASE_OFFSETS;
+import static dev.waybill.common.io.HexDigits.UPPER_CASE_OFFSETS;
+import static dev.waybill.common.io.HexDigits.formatWord;
+import static dev.waybill.common.io.HexDigits.parseWord;
+
 import dev.waybill.common.io.ByteOutput;
 import dev.waybill.common.io.LittleEndian;
 import java.util.Objects;
@@ -22,11 +28,8 @@ final class StringPacking {
   /** The reference word, the letter offsets, the bits per byte and the shift. */
   private static final int HEADER_BYTES = 2 * Long.BYTES + 2;
 
-  private static final long BYTE_ONES = 0x0101010101010101L;
   private static final long SHORT_ONES = 0x0001000100010001L;
   private static final long INT_ONES = 0x0000000100000001L;
-  private static final long UPPER_CASE_OFFSETS = ('A' - '9' - 1) * BYTE_ONES;
-  private static final long LOWER_CASE_OFFSETS = ('a' - '9' - 1) * BYTE_ONES;
 
   private long[] words = {};
 
@@ -245,16 +248,6 @@ final class StringPacking {
       words[index] =
           (formatWord(word & digitMask, letterOffsets) & digitMask) | (word & ~digitMask);
     }
-  }
-
-  private static long parseWord(long characters) {
-    long letters = (characters >>> 6) & BYTE_ONES;
-    return ((characters & (15 * BYTE_ONES)) + ((letters << 3) | letters)) & (15 * BYTE_ONES);
-  }
-
-  private static long formatWord(long digits, long letterOffsets) {
-    long letters = ((digits + 6 * BYTE_ONES) >>> 4) & BYTE_ONES;
-    return digits + '0' * BYTE_ONES + (((letters << Byte.SIZE) - letters) & letterOffsets);
   }
 
   /** Concatenates the low {@code width} bits of each byte, by pairs, then fours, then eights. */

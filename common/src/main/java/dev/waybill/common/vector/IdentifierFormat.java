@@ -1,6 +1,7 @@
 package dev.waybill.common.vector;
 
 import dev.waybill.common.io.ByteOutput;
+import dev.waybill.common.io.HexDigits;
 import dev.waybill.common.io.LittleEndian;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -36,8 +37,6 @@ public record IdentifierFormat(
   private static final int PREFIX_LENGTH_MASK = 0x1F;
   private static final int SIXTEEN_DIGITS_FLAG = 0x20;
   private static final int LOWER_CASE_FLAG = 0x40;
-
-  static final long BYTE_ONES = 0x0101010101010101L;
 
   /**
    * Returns the format of the first strings among the rows {@code [start, start + count)}, or null
@@ -149,7 +148,7 @@ public record IdentifierFormat(
     }
     long letterOffsets = getLetterOffsets();
     for (int index = 0; index < count; index++) {
-      words[index] = Long.reverseBytes(formatDigits(words[index], letterOffsets));
+      words[index] = Long.reverseBytes(HexDigits.formatWord(words[index], letterOffsets));
     }
   }
 
@@ -161,15 +160,8 @@ public record IdentifierFormat(
     }
   }
 
-  /** Returns, in each byte, the distance of the first letter from the character after {@code 9}. */
   long getLetterOffsets() {
-    return ((isLowerCase ? 'a' : 'A') - '9' - 1) * BYTE_ONES;
-  }
-
-  /** Converts each byte of {@code digits}, which is below 16, to its character. */
-  static long formatDigits(long digits, long letterOffsets) {
-    long letters = ((digits + 6 * BYTE_ONES) >>> 4) & BYTE_ONES;
-    return digits + '0' * BYTE_ONES + (((letters << Byte.SIZE) - letters) & letterOffsets);
+    return isLowerCase ? HexDigits.LOWER_CASE_OFFSETS : HexDigits.UPPER_CASE_OFFSETS;
   }
 
   private int countDigits(long code) {
@@ -184,7 +176,7 @@ public record IdentifierFormat(
   }
 
   private static long formatEightDigits(long bits, long letterOffsets) {
-    return Long.reverseBytes(formatDigits(spreadDigits(bits), letterOffsets));
+    return Long.reverseBytes(HexDigits.formatWord(spreadDigits(bits), letterOffsets));
   }
 
   /** Moves each four of 32 bits to a byte. */

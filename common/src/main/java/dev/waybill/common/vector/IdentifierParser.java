@@ -1,7 +1,6 @@
 package dev.waybill.common.vector;
 
-import static dev.waybill.common.vector.IdentifierFormat.BYTE_ONES;
-
+import dev.waybill.common.io.HexDigits;
 import dev.waybill.common.io.LittleEndian;
 import java.util.Arrays;
 
@@ -10,7 +9,7 @@ import java.util.Arrays;
  * loop loads the digits, and the following ones are vectorized. Not thread-safe.
  */
 public final class IdentifierParser {
-  private static final long ZERO_DIGITS = '0' * BYTE_ONES;
+  private static final long ZERO_DIGITS = '0' * HexDigits.BYTE_ONES;
   private static final int MAX_DIGIT_COUNT = 2 * Long.BYTES;
 
   /** By digit count, the bytes that hold digits in the first and in the second word. */
@@ -126,10 +125,8 @@ public final class IdentifierParser {
   private static void parseWords(long[] words, int count, long letterOffsets, long[] mismatches) {
     for (int index = 0; index < count; index++) {
       long characters = words[index];
-      long letters = (characters >>> 6) & BYTE_ONES;
-      long digits =
-          ((characters & (15 * BYTE_ONES)) + ((letters << 3) | letters)) & (15 * BYTE_ONES);
-      mismatches[index] |= IdentifierFormat.formatDigits(digits, letterOffsets) ^ characters;
+      long digits = HexDigits.parseWord(characters);
+      mismatches[index] |= HexDigits.formatWord(digits, letterOffsets) ^ characters;
       words[index] = digits;
     }
   }
