@@ -78,6 +78,9 @@ At scale 4 on a shared host the fault-free night takes 24 s, so a worker lives f
 | A drain every 1.2 s, with 3 s of notice | 62 | 1.45 | 1.22 | 3.3 |
 | 30% killed at once | 4 | 1.16 | 1.10 | 1.3 |
 
+At scale 1, task CPU and attempts were: the store killed for 60 s, 1.40 and 1.62; the store paused for 60 s, 1.03 and 1.00.
+Scale 48, and a loss every fiftieth of the makespan, have not been run.
+
 ### The loaded night misses its target
 
 `c1fa273a` on 32 workers, with a worker and its disk lost every 30 s and `worker-lifetime=16m`, one run: **1,392 s against 659 s, or 2.1 times** instead of 1.3. It lost 44 workers, and all 263 compared digests were equal.
