@@ -289,28 +289,6 @@ class ShuffleRoundTripTest {
     assertThat(readRowCount).hasValue(2 * rowCount);
   }
 
-  @Test
-  void readsOutliersOfNearlySortedRunsFewTimes() {
-    int mapCount = 100;
-    long byteCount = 0;
-    for (int mapIndex = 0; mapIndex < mapCount; mapIndex++) {
-      byteCount +=
-          diskWorker.writeOutput(
-              mapIndex,
-              0,
-              1000,
-              createIds(mapIndex * 10_000L, (mapIndex + 1) * 10_000L),
-              id -> id % 50 == 0 ? hashId(id, 1000) : (int) (id / 1000));
-    }
-    var range = new PartitionRange(0, 1000, 1);
-    ShuffleReader slices =
-        reader.openReader(
-            reader.createInput(createTable(mapCount, 1000, diskWorker.getEntry())), range);
-
-    assertThat(TestWorker.readAllSlices(slices, range)).isEqualTo(createIds(0, mapCount * 10_000L));
-    assertThat(slices.getFetchedBytes()).isLessThan(3 * byteCount / 2);
-  }
-
   /** Failure case 12. */
   @Test
   void streamsSkewedPartitionInBoundedChunks() {

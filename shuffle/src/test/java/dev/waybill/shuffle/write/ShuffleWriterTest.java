@@ -6,12 +6,14 @@ import dev.waybill.common.type.Type;
 import dev.waybill.common.vector.Batch;
 import dev.waybill.common.vector.BytesVector;
 import dev.waybill.common.vector.DictionaryVector;
+import dev.waybill.common.vector.LongVector;
 import dev.waybill.common.vector.StringVector;
 import dev.waybill.common.vector.Values;
 import dev.waybill.common.vector.Vector;
 import dev.waybill.shuffle.page.ArrayPool;
 import dev.waybill.shuffle.page.PartitionRange;
 import dev.waybill.shuffle.page.Projection;
+import dev.waybill.shuffle.page.ShufflePage;
 import dev.waybill.shuffle.read.ChunkSource;
 import dev.waybill.shuffle.read.ReaderFactory;
 import dev.waybill.shuffle.read.ShuffleReader;
@@ -27,6 +29,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.UUID;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -117,6 +120,36 @@ class ShuffleWriterTest {
                   .mapToObj(values::get)
                   .toList());
     }
+  }
+
+  @Test
+  void limitsPartitionsOfPagesWithOutliersOfSkewedRun() {
+    List<Integer> pageWidths = new ArrayList<>();
+    Consumer<EncodedRun> destination =
+        run -> {
+          byte[] data = run.content().getArray();
+          for (int offset = 0;
+              offset < run.getPageBytes();
+              offset += ShufflePage.getLength(data, offset)) {
+            pageWidths.add(
+                ShufflePage.getLastPartition(data, offset)
+                    - ShufflePage.getFirstPartition(data, offset)
+                    + 1);
+          }
+        };
+    try (ShuffleWriter writer =
+        new WriterFactory(pool, 1 << 20).createWriter(List.of(Type.BIGINT), 1000, destination)) {
+      for (int batchIndex = 0; batchIndex < 16; batchIndex++) {
+        writer.writeBatch(
+            new Batch(2000, new LongVector(new long[2000], null)),
+            IntStream.range(0, 2000)
+                .map(row -> row % 100 == 0 ? random.nextInt(1000) : 500)
+                .toArray());
+      }
+      writer.flushRun();
+    }
+
+    assertThat(pageWidths).anyMatch(width -> width > 1).allMatch(width -> width <= 16);
   }
 
   @Test
