@@ -31,10 +31,12 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -240,6 +242,40 @@ class ShuffleOnDiskTest {
         .isPositive();
     assertThat(reader.readIds(createTable(1, PARTITION_COUNT, source.getEntry())))
         .isEqualTo(createIds(0, 6000));
+  }
+
+  @Test
+  void returnsEveryRowOfRangesThatEndInsideAGroup() {
+    startWorkers(TestWorker.IN_MEMORY, Long.MAX_VALUE);
+    int groupWidth = 10;
+    var groups =
+        new PageGroups(IntStream.rangeClosed(1, 8).mapToObj(index -> index * groupWidth).toList());
+    source.service.getStore().openShuffle(SHUFFLE_ID, TestWorker.TYPES, 80, groups);
+    // Partitions are empty, share a page, have one page or have several.
+    var random = new Random(1);
+    int[] rowCounts = {0, 0, 0, 5, 300, 5000};
+    int[] partitionsById =
+        IntStream.range(0, 80)
+            .flatMap(partition ->
+                IntStream.range(0, rowCounts[random.nextInt(rowCounts.length)]).map(_ -> partition))
+            .toArray();
+    source.writeOutput(
+        0, 0, 80, createIds(0, partitionsById.length), id -> partitionsById[(int) id]);
+
+    for (int partition = 0; partition < 80; partition++) {
+      int expectedPartition = partition;
+      var range = PartitionRange.ofSingleSlice(partition, partition + 1);
+      assertThat(
+              TestWorker.readAllSlices(
+                  reader.openReader(
+                      reader.createInput(createTable(1, 80, source.getEntry())), range),
+                  range))
+          .as("partition %d", partition)
+          .isEqualTo(
+              LongStream.range(0, partitionsById.length)
+                  .filter(id -> partitionsById[(int) id] == expectedPartition)
+                  .toArray());
+    }
   }
 
   @Test

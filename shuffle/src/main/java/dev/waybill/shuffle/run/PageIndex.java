@@ -25,7 +25,15 @@ public final class PageIndex {
     private int pageCount;
     private int firstPartition;
 
+    /** A page of several partitions must start a block, which {@link #findEndPage} relies on. */
     public void addPage(int pageFirstPartition, int pageLastPartition, int endOffset) {
+      if (pageCount > 0
+          && pageFirstPartition < pageLastPartition
+          && pageFirstPartition <= entries[pageCount - 1] >>> 33) {
+        throw new IllegalArgumentException(
+            "A page of the partitions %d to %d continues the block of the previous page"
+                .formatted(pageFirstPartition, pageLastPartition));
+      }
       if (pageCount == 0) {
         firstPartition = pageFirstPartition;
       } else if (pageCount == entries.length) {

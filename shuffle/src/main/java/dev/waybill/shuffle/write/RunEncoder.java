@@ -77,14 +77,13 @@ final class RunEncoder {
   private void encodeLargeBlock(int blockIndex, int maxPageRows) {
     pagePartitions[0] = blocks.partitions()[blockIndex];
     blocks.byteCounts()[blockIndex] = 0;
+    // A page that continues a block must have one partition in the index.
+    int nextBlockIndex = blocks.rowCounts()[blockIndex] > maxPageRows ? blockIndex : blockIndex + 1;
     for (int remainingCount = (int) blocks.rowCounts()[blockIndex];
         remainingCount > 0;
         remainingCount -= maxPageRows) {
       blocks.byteCounts()[blockIndex] +=
-          encodePage(
-              1,
-              Math.min(remainingCount, maxPageRows),
-              remainingCount > maxPageRows ? blockIndex : blockIndex + 1);
+          encodePage(1, Math.min(remainingCount, maxPageRows), nextBlockIndex);
     }
   }
 
@@ -131,8 +130,8 @@ final class RunEncoder {
   }
 
   /**
-   * Writes the next {@code rowCount} rows as one page and returns its size. The next page starts in
-   * the block {@code nextBlockIndex}.
+   * Writes the next {@code rowCount} rows as one page and returns its size. The index attributes no
+   * partition from that of the block {@code nextBlockIndex} on to it, unless it has rows of it.
    */
   private int encodePage(int blockCount, int rowCount, int nextBlockIndex) {
     int pageOffset = output.getSize();
