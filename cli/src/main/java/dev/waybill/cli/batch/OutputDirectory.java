@@ -54,6 +54,9 @@ final class OutputDirectory implements AutoCloseable {
   private static final int PARQUET_TRAILER_BYTES = 8;
   private static final int CONCURRENT_READ_COUNT = 16;
 
+  private static final Pattern RESULT_ENTRY_NAME =
+      Pattern.compile(RESULT_MARKER + "|(INCOMPLETE|part-\\d{5,}(-[-\\p{XDigit}]{36})?)\\.parquet");
+
   private static final Pattern STORE_NAME =
       Pattern.compile("\\p{XDigit}{8}(-\\p{XDigit}{4}){3}-\\p{XDigit}{12}/");
 
@@ -401,10 +404,12 @@ final class OutputDirectory implements AutoCloseable {
     return isResultFile(name) || isResultDirectory(name);
   }
 
+  /** A directory to which a user has added a file is the user's, so that the file stays. */
   private boolean isResultDirectory(String name) {
     return name.endsWith(OutputManifest.RESULT_SUFFIX)
         && manifest.containsOutput(name)
-        && writer.hasFile(name + "/" + RESULT_MARKER);
+        && writer.hasFile(name + "/" + RESULT_MARKER)
+        && directory.listChildren(name).stream().allMatch(RESULT_ENTRY_NAME.asMatchPredicate());
   }
 
   /**

@@ -101,6 +101,18 @@ class DirectResultTest {
   }
 
   @Test
+  void keepsAFileThatAUserAddedToAResult(@TempDir Path output) throws IOException {
+    runQuery(Map.of(), output.toString(), SPLIT_OPTION);
+    Path file = Files.writeString(output.resolve("sorted.parquet/notes.txt"), "mine");
+
+    assertThat(tryRunQuery(Map.of(), output.toString(), SPLIT_OPTION).exitStatus()).isEqualTo(1);
+
+    assertThat(file).hasContent("mine");
+    Files.delete(file);
+    runQuery(Map.of(), output.toString(), SPLIT_OPTION);
+  }
+
+  @Test
   void copiesWithinS3(@TempDir Path copies) throws IOException {
     Map<String, String> environment = new HashMap<>(minio.getEnvironment());
     environment.put("AWS_ENDPOINT_URL_S3", storeProxy.getUrl());
