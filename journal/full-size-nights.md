@@ -97,3 +97,46 @@ all. A lost worker still costs such a scan, so this is also what a spot instance
 
 The estimate of the remaining time on the finished night, sampled every 40 s from half-time on, put the end within 17% of the true one. The remaining time
 itself was within 25% in 7 of 16 samples, and between 63% too low and 67% too high.
+
+## After the changes to plans, encodings and recovery
+
+One run each, first nights without TLS. The three loaded nights ran in turn on the same 17 hosts, with seed 4711, to which nothing was tuned. The terabyte night has
+seed 2027, whose plans were the planner's test cases, and **other hosts** than the earlier ones. Its bytes can be compared, and its times only roughly.
+
+| | Loaded, `479e6c41` | Loaded, `61fbfb03` | Loaded with losses, `c1fa273a` | Terabyte, `3ad7d66d` |
+|---|---|---|---|---|
+| Makespan, s; the limit is 290 | 758 | **659** | 1,392 | **729** |
+| Half, 90% and all of the workers done, s | 758, 758, 758 | 659, 659, 659 | 1,133 (with the lost ones), 1,392, 1,392 | 724, 726, 729 |
+| A query: median, slowest 1% | 378, 712 | 191, 618 | 312, 1,318 | 283, 687 |
+| Slots computing, waiting for a core, network, disk, % | 48, 32, 6, 10 | 49, 31, 7, 9 | 28, 38, 11, 10 | 37, 40, 9, 8 |
+| Hosts: workers, S3 model, tunnels and kernel, hypervisor, idle, % | 65, 2, 16, 9, 6 | 67, 2, 15, 8, 7 | Idle 9 | 56, 2, 23, 11, 8 |
+| CPU-seconds of tasks, network threads, compilers | 12,190, 1,390, 860 | 10,880, 1,050, 930 | 13,170, 1,430, 2,090 | 113,600, 21,800, 11,100 |
+| Shuffle bytes read, GB | 316 | 197 | 219 | 2,879 |
+| Sent, disk reads, disk writes, GB | 421, 844, 685 | 317, 624, 454 | 964, 1,163, 960 | 4,378, 6,927, 5,648 |
+| Tables downloaded, GB | 90 | 78 | 156 | 950 |
+| Discarded slot-seconds | 132 | 96 | 3,970 | 1,131 |
+| Coordinator's peak RSS, MiB | 460 | 468 | 551 | 707 |
+
+The gains of the single changes were measured on one host: [plans](terabyte-plans.md), [pages](dense-pages.md) and [operators](night-on-one-host.md). They were not separated on a cluster.
+
+| Phase of the terabyte night | Start | Half of the workers done | 90% | Last | Slot-seconds | Computing, waiting for a core, network, disk, % |
+|---|---|---|---|---|---|---|
+| Scans | 14 | 364 | 513 | 540 | 44,700 | 33, 52, 2, 10 |
+| Bucket fills | 18 | 630 | 654 | 717 | 70,500 | 34, 42, 16, 7 |
+| Tasks on buckets | 86 | 695 | 696 | 709 | 129,500 | 44, 35, 10, 10 |
+| Readers of shuffles | 21 | 724 | 726 | 729 | 33,700 | 38, 52, 7, 3 |
+
+The last tasks again belong to q168. The longest task took 60 s, in q148, instead of 250. Three workers were quarantined, no query restarted, and 6 slot-seconds were recomputation.
+Shuffles fell from 5.0 to 2.9 TB, and those of tasks on buckets from 0.96 to 0.38. A byte of the lake now costs the tasks no more than on 32 workers, although the seeds differ.
+
+**Four of its answers were wrong.** 289 of 293 digests equal those of `6f72b92e`, which include the 35 that equal DuckDB. The build
+[omitted a page of skewed partitions](bug-extended-page-is-omitted.md), which only 128 slots or more can show, so no smaller night had found it. With the fix, the four queries ran
+alone on the same hosts and had the earlier digests. The whole night was not repeated, so 729 s is the time of a build that skipped some rows of those four.
+
+**What stands between 729 s and 580 s.** The hosts are busy for 92% of the time. Tunnels and the hypervisor take a third of it, and the tasks alone need 281 s per thread.
+Compilers take a tenth of the tasks' time again, and the first 14 s are planning.
+
+**The night with losses** lost 44 workers without notice, the last about a minute before its end. It sent three times the bytes, and the model's objects took 40% of the workers' disks,
+which real S3 would not. [Stored buckets](stored-buckets.md) and [shuffle recovery](shuffle-recovery.md) have the causes. The night with notice was not run.
+
+**Wrong guess.** Sorted buckets were expected to be the largest gain, and [can save 2%](ordered-buckets.md). Most of the terabyte night's excess was in its plans and page sizes.
