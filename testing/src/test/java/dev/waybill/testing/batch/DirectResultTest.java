@@ -108,8 +108,7 @@ class DirectResultTest {
     assertThat(tryRunQuery(Map.of(), output.toString(), SPLIT_OPTION).exitStatus()).isEqualTo(1);
 
     assertThat(file).hasContent("mine");
-    Files.delete(file);
-    runQuery(Map.of(), output.toString(), SPLIT_OPTION);
+    assertSortedRows(output.resolve("sorted.parquet/*.parquet"));
   }
 
   @Test
