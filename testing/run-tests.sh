@@ -32,7 +32,7 @@ testing/install-tools.sh &
 wait $! || [ "${CI-}" != true ]
 # This test waits for two minutes, so it must not start last.
 start_job long-call-test run_tests 1 testing FlightLongCallTest
-start_job cluster-tests run_tests $(((processor_count * 3 + 3) / 4)) testing 'dev/waybill/testing/**/*Test,!FlightLongCallTest,DelayedDeletionTest,RandomOutputTest'
+start_job cluster-tests run_tests $(((processor_count * 3 + 3) / 4)) testing 'dev/waybill/testing/**/*Test,!FlightLongCallTest,DelayedDeletionTest,RandomOutputTest,StoredResultTest'
 start_job coordinator-tests run_tests $(((processor_count + 5) / 6)) coordinator 'dev/waybill/coordinator/**/*Test'
 start_job unit-tests run_tests $(((processor_count + 15) / 16)) '!testing' '**/*Test,!dev/waybill/coordinator/**'
 [ ! -d .tools/ruff ] || start_job python-checks testing/check-python.sh
