@@ -31,7 +31,7 @@ import org.junit.jupiter.params.provider.CsvSource;
  * range instead of a fixed sample.
  */
 class PipelineRepairTest extends RepairFixture {
-  private static final int CASE_COUNT = Integer.getInteger("repair.cases", 4);
+  private static final int CASE_COUNT = Integer.getInteger("repair.cases", 8);
   private static final int MAX_LOST_COUNT = 12;
   private static final String[] NIGHT = {
     "a: CREATE TABLE IF NOT EXISTS orders (day INTEGER, v INTEGER)",
@@ -47,7 +47,7 @@ class PipelineRepairTest extends RepairFixture {
    */
   @ParameterizedTest
   @CsvSource({"false, true", "true, true", "true, false"})
-  @Timeout(3600)
+  @Timeout(1800)
   void neitherDropsNorRepeatsAReadableCommit(boolean releasesEarly, boolean isCleanedUp) {
     executeSql("CREATE TABLE days (v INTEGER)");
     RunInfo firstNight = runForDay("night-1", 1, NIGHT);
