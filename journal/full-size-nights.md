@@ -214,3 +214,11 @@ This is the second wrong answer from page groups that only the terabyte night sh
 The results were deleted before I had compared their digests, because the next step restarted the cluster. A comparison must precede any clean-up.
 
 **Wrong guess.** I first suspected the new hash index. Without a fault, neither 64 seeded key tables of up to 5 million keys nor six such joins and aggregates of 500 million rows on 400 slots gave a wrong value.
+
+## After the fix of the repeated page
+
+Questions, before a further terabyte night:
+
+- Is a night with losses and a leader kill right on about 400 slots? 65 hosts with 130 workers of three threads have the same page groups, at a third of the cost.
+- Do the changes for slow hosts and for losses gain on real hosts, each against the previous build on the same hosts?
+- On the final build: what do the terabyte night and its night with losses take, and are all their digests equal?
