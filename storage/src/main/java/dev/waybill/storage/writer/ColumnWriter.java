@@ -235,6 +235,7 @@ final class ColumnWriter {
     if (!encodings.contains(Encoding.RLE_DICTIONARY)) {
       dictionary.releaseEntries();
     }
+    plainEncoder.addStoredValues(pageValues);
     body.writeBytes(pageValues.getArray(), 0, pageValues.getSize());
     return Encoding.PLAIN;
   }
@@ -245,6 +246,7 @@ final class ColumnWriter {
             .setType(PageType.DICTIONARY_PAGE)
             .setDictionary_page_header(
                 new DictionaryPageHeader(dictionary.getEntryCount(), Encoding.PLAIN));
+    plainEncoder.addStoredValues(dictionary.getEntries());
     var page = new ByteOutput();
     uncompressedBytes += compressor.writePage(header, dictionary.getEntries(), page);
     file.writeBytes(page.getArray(), page.getSize());

@@ -83,10 +83,7 @@ final class DictionaryEncoder {
     int slot = getFirstSlot(key);
     for (; slots[slot] != 0; slot = (slot + 1) & (slots.length - 1)) {
       int id = slots[slot] - 1;
-      if (entryKeys[id] == key
-          && (isKeyExact
-              || Arrays.equals(
-                  data, start, end, entries.getArray(), entryOffsets[id], entryOffsets[id + 1]))) {
+      if (entryKeys[id] == key && (isKeyExact || matchesEntry(data, start, end, id))) {
         return id;
       }
     }
@@ -102,6 +99,21 @@ final class DictionaryEncoder {
     entryOffsets[entryCount] = entries.getSize();
     slots[slot] = (short) entryCount;
     return entryCount - 1;
+  }
+
+  /** Requires equal keys. Of a value of two words, the key and the first word imply the second. */
+  private boolean matchesEntry(byte[] data, int start, int end, int id) {
+    int length = end - start;
+    int entryStart = entryOffsets[id];
+    if (length != entryOffsets[id + 1] - entryStart) {
+      return false;
+    }
+    if (length > 2 * Long.BYTES) {
+      return Arrays.equals(data, start, end, entries.getArray(), entryStart, entryStart + length);
+    }
+    return length <= Long.BYTES
+        || LittleEndian.getLong(data, start)
+            == LittleEndian.getLong(entries.getArray(), entryStart);
   }
 
   private void growTable() {
@@ -121,7 +133,7 @@ final class DictionaryEncoder {
     return (int) ((key * HASH_MULTIPLIER) >>> Long.numberOfLeadingZeros(slots.length - 1L));
   }
 
-  private static long computeKey(byte[] data, int start, int end) {
+  static long computeKey(byte[] data, int start, int end) {
     long key = 0;
     int offset = start;
     for (; offset < end - Long.BYTES; offset += Long.BYTES) {

@@ -37,6 +37,12 @@ sealed interface PlainEncoder {
   /** Appends the rows {@code rows[0, count)} of {@code vector}, none of which is NULL. */
   void encodeValues(Vector vector, int[] rows, int count, ByteOutput output);
 
+  /**
+   * Receives the body of each PLAIN page and of the dictionary page. An encoder whose comparisons
+   * are costly takes its bounds from these, and so compares a dictionary's entries only once.
+   */
+  default void addStoredValues(ByteOutput values) {}
+
   /** Sets the minimum and maximum of the encoded values, of which there is at least one. */
   void setBounds(Statistics statistics);
 
@@ -199,6 +205,7 @@ sealed interface PlainEncoder {
   /** Length-prefixed bytes. Long bounds are omitted, to keep the footer small. */
   final class StringEncoder implements PlainEncoder {
     private static final int MAX_BOUND_BYTES = 256;
+    private static final int SHORT_VALUE_BYTES = 2 * Long.BYTES;
 
     private byte @Nullable [] minimum;
     private byte[] maximum = new byte[0];
@@ -214,21 +221,40 @@ sealed interface PlainEncoder {
     public void encodeValues(Vector vector, int[] rows, int count, ByteOutput output) {
       var strings = (StringVector) vector;
       byte[] data = strings.data();
+      if (data.length < count) {
+        // Without padding, the entries of a small dictionary alternate between the two copies.
+        data = Arrays.copyOf(data, data.length + SHORT_VALUE_BYTES);
+      }
+      long byteCount = (long) count * Integer.BYTES;
+      for (int index = 0; index < count; index++) {
+        byteCount += strings.getEnd(rows[index]) - strings.getStart(rows[index]);
+      }
+      byte[] target = output.reserveBytes(byteCount);
+      int offset = output.getSize();
       for (int index = 0; index < count; index++) {
         int start = strings.getStart(rows[index]);
         int length = strings.getEnd(rows[index]) - start;
-        byte[] target = output.reserveBytes(Integer.BYTES + (long) length);
-        int offset = output.getSize() + Integer.BYTES;
-        LittleEndian.putInt(target, offset - Integer.BYTES, length);
-        if (length <= 2 * Long.BYTES && start <= data.length - 2 * Long.BYTES) {
+        LittleEndian.putInt(target, offset, length);
+        offset += Integer.BYTES;
+        if (length <= SHORT_VALUE_BYTES && start <= data.length - SHORT_VALUE_BYTES) {
           LittleEndian.putLong(target, offset, LittleEndian.getLong(data, start));
           LittleEndian.putLong(
               target, offset + Long.BYTES, LittleEndian.getLong(data, start + Long.BYTES));
         } else {
           System.arraycopy(data, start, target, offset, length);
         }
-        output.setSize(offset + length);
-        updateBounds(target, offset, length);
+        offset += length;
+      }
+      output.setSize(offset);
+    }
+
+    @Override
+    public void addStoredValues(ByteOutput values) {
+      byte[] data = values.getArray();
+      for (int offset = 0; offset < values.getSize(); ) {
+        int length = LittleEndian.getInt(data, offset);
+        updateBounds(data, offset + Integer.BYTES, length);
+        offset += Integer.BYTES + length;
       }
     }
 

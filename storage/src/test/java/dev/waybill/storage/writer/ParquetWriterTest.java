@@ -1,9 +1,13 @@
 package dev.waybill.storage.writer;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.Lists;
 import dev.waybill.common.error.ErrorCode;
+import dev.waybill.common.io.ByteOutput;
+import dev.waybill.common.io.LittleEndian;
 import dev.waybill.common.type.Field;
 import dev.waybill.common.type.Interval;
 import dev.waybill.common.type.IntervalType;
@@ -30,8 +34,11 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.apache.parquet.format.Encoding;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -107,6 +114,71 @@ class ParquetWriterTest {
         values.stream().map(Collections::<Object>singletonList).toList();
     ScanFixture.assertSameRows(DuckDbFixture.readRows(file, fields), expectedRows);
     ScanFixture.assertSameRows(ScanFixture.readRows(file), expectedRows);
+  }
+
+  /** The number of distinct values changes at the middle row, and with it the pages' encoding. */
+  @ParameterizedTest
+  @CsvSource({"3, 3", "2000, 2000", "5, 100000", "100000, 5"})
+  void boundsStringsInEveryEncoding(int firstDistinctCount, int laterDistinctCount)
+      throws IOException {
+    var random = new Random(firstDistinctCount);
+    List<String> pool =
+        Stream.generate(() ->
+                random
+                    .ints(random.nextInt(1, 25), 0, 3)
+                    .mapToObj(List.of("a", "b", "é")::get)
+                    .collect(Collectors.joining()))
+            .limit(100_000)
+            .toList();
+    List<String> values =
+        IntStream.range(0, 80_000)
+            .map(row -> random.nextInt(row < 40_000 ? firstDistinctCount : laterDistinctCount))
+            .mapToObj(pool::get)
+            .toList();
+    List<Field> fields = List.of(new Field("text", Type.VARCHAR));
+    Path file = directory.resolve("data");
+    try (OutputStream output = Files.newOutputStream(file)) {
+      var writer = new ParquetWriter(fields, output, 32 << 20);
+      for (List<String> batch : Lists.partition(values, 1000)) {
+        writer.addBatch(new Batch(batch.size(), Values.createVector(Type.VARCHAR, batch)));
+      }
+      writer.finishFile();
+    }
+
+    try (ParquetFile parquet = ParquetFile.open(ObjectStores.open(file.toString()), "")) {
+      var chunk = parquet.getFooter().getRowGroups().getFirst().getColumns().getFirst();
+      var statistics = chunk.getMeta_data().getStatistics();
+      assertThat(statistics.getMin_value()).asString(UTF_8).isEqualTo(Collections.min(values));
+      assertThat(statistics.getMax_value()).asString(UTF_8).isEqualTo(Collections.max(values));
+    }
+    ScanFixture.assertSameRows(
+        DuckDbFixture.readRows(file, fields),
+        values.stream().map(Collections::<Object>singletonList).toList());
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3})
+  void separatesDictionaryEntriesWithEqualKeys(int wordCount) {
+    int size = wordCount * Long.BYTES;
+    var values = new ByteOutput();
+    for (int index = 0; index < 2; index++) {
+      values.writeInt(size - Integer.BYTES);
+      values.writeInt(index);
+      values.writeBytes(new byte[size], 0, size - Long.BYTES);
+    }
+    byte[] data = values.getArray();
+    LittleEndian.putLong(
+        data,
+        2 * size - Long.BYTES,
+        DictionaryEncoder.computeKey(data, 0, size)
+            ^ DictionaryEncoder.computeKey(data, size, 2 * size));
+    assertThat(DictionaryEncoder.computeKey(data, size, 2 * size))
+        .isEqualTo(DictionaryEncoder.computeKey(data, 0, size));
+    int[] ids = new int[2];
+
+    var _ = new DictionaryEncoder(0).tryEncodeValues(values, 2, ids);
+
+    assertThat(ids).containsExactly(0, 1);
   }
 
   @ParameterizedTest
