@@ -33,7 +33,7 @@ final class RemoteSource extends WorkerSource {
   @Override
   public PendingChunk requestChunk(ChunkRequest request) {
     CompletableFuture<FetchResponse> response =
-        client.fetchChunk(worker, isDigestKnown ? outputs.withoutOutputIds() : outputs, request);
+        sendRequest(isDigestKnown ? outputs.withoutOutputIds() : outputs, request);
     return new PendingChunk() {
       @Override
       public Chunk awaitChunk(Runnable cancellationCheck) {
@@ -47,12 +47,21 @@ final class RemoteSource extends WorkerSource {
     };
   }
 
+  /**
+   * Only a task waits beyond one timeout, because the leader cancels it if the source is replaced.
+   */
+  private CompletableFuture<FetchResponse> sendRequest(OutputSet requested, ChunkRequest request) {
+    return SourceWaitPolicy.CURRENT.isBound()
+        ? client.fetchChunkWithRetries(worker, requested, request)
+        : client.fetchChunk(worker, requested, request);
+  }
+
   private Chunk awaitResponse(
       ChunkRequest request, Future<FetchResponse> firstResponse, Runnable cancellationCheck) {
     int failureCount = 0;
     for (Future<FetchResponse> response = firstResponse;
         ;
-        response = client.fetchChunk(worker, outputs, request)) {
+        response = sendRequest(outputs, request)) {
       try {
         Chunk chunk =
             verifyOutputDigest(Futures.awaitResult(response, cancellationCheck).parseChunk());

@@ -47,6 +47,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(120)
 class ShuffleFaultTest {
@@ -166,6 +167,28 @@ class ShuffleFaultTest {
     try (var proxy = new FaultProxy(writer.service.getPort(), Fault.STALL, 100, 1);
         var client = new TestWorker(3, directory, createLimits(0, Duration.ofMillis(200)))) {
       assertReadFails(client, createProxyTable(proxy), false, "No data arrived within 200 ms");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void repeatsTheRequestOfATaskTwiceWithDoubledTimeouts(int stallCount) throws IOException {
+    long[] ids = createIds(0, 1000);
+    writer.writeOutput(0, PARTITION_COUNT, ids);
+    try (var proxy = new FaultProxy(writer.service.getPort(), Fault.STALL, 0, stallCount);
+        var client = new TestWorker(3, directory, createLimits(0, Duration.ofMillis(200)))) {
+      LocationTable table = createProxyTable(proxy);
+
+      ScopedValue.where(SourceWaitPolicy.CURRENT, _ -> false)
+          .run(() -> {
+            if (stallCount < 3) {
+              assertThat(client.readIds(table)).isEqualTo(ids);
+            } else {
+              assertReadFails(client, table, false, "No data arrived within 800 ms");
+            }
+          });
+
+      assertThat(proxy.hasInjectedAllFaults()).isTrue();
     }
   }
 

@@ -4,6 +4,7 @@ import dev.waybill.common.encoding.CorruptPageException;
 import dev.waybill.common.io.ByteOutput;
 import dev.waybill.shuffle.output.FetchStatus;
 import dev.waybill.shuffle.page.ArrayPool;
+import dev.waybill.shuffle.transport.ProgressMonitor.ReachableTimeoutException;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -42,31 +43,53 @@ final class FetchConnection extends SimpleChannelInboundHandler<ByteBuf> {
   private volatile @Nullable IOException failure;
   private int nextRequestId;
 
+  /** The number of consecutive connections to this source that timed out before this one. */
+  private final int precedingTimeoutCount;
+
+  private volatile boolean hasReceivedData;
+
   /** The header of the body that is being received, or null while a header is being received. */
   private @Nullable ResponseHeader header;
 
   private byte[] target = headerBytes;
   private int receivedLength;
 
+  /** {@code timeout} doubles with each of {@code precedingTimeoutCount}. */
   FetchConnection(
       EventLoop eventLoop,
       ArrayPool pool,
       Duration timeout,
+      int precedingTimeoutCount,
       LinkMeter meter,
       Supplier<CompletableFuture<Boolean>> probe) {
     super(ByteBuf.class);
     this.eventLoop = eventLoop;
     this.pool = pool;
     this.meter = meter;
-    monitor = new ProgressMonitor(eventLoop, timeout, probe, this::failConnection);
+    this.precedingTimeoutCount = precedingTimeoutCount;
+    monitor =
+        new ProgressMonitor(
+            eventLoop,
+            timeout.multipliedBy(1L << precedingTimeoutCount),
+            probe,
+            this::failConnection);
   }
 
   LinkMeter getMeter() {
     return meter;
   }
 
+  /** Returns whether the probes fail, or the source has sent nothing since a timeout. */
   boolean isUnreachable() {
-    return monitor.isUnreachable();
+    return monitor.isUnreachable()
+        || (precedingTimeoutCount > 0 && !hasReceivedData && !hasFailed());
+  }
+
+  /** Returns the number of consecutive connections, up to this one, that have timed out. */
+  int countTimeouts() {
+    return failure instanceof ReachableTimeoutException
+        ? 1 + (hasReceivedData ? 0 : precedingTimeoutCount)
+        : 0;
   }
 
   boolean hasFailed() {
@@ -102,6 +125,7 @@ final class FetchConnection extends SimpleChannelInboundHandler<ByteBuf> {
 
   @Override
   protected void channelRead0(ChannelHandlerContext context, ByteBuf input) {
+    hasReceivedData = true;
     monitor.recordProgress();
     meter.addBytes(input.readableBytes());
     while (!hasFailed()) {

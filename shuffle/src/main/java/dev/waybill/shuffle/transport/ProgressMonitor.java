@@ -18,6 +18,15 @@ import java.util.function.Supplier;
  * this process does not look like a silent peer. Only the event loop changes the state.
  */
 final class ProgressMonitor {
+  /** The timeout of a source whose probes have not failed, so that it may only be overloaded. */
+  static final class ReachableTimeoutException extends SocketTimeoutException {
+    private static final long serialVersionUID = 1;
+
+    ReachableTimeoutException(String message) {
+      super(message);
+    }
+  }
+
   private static final long MAX_CHECK_INTERVAL_MILLIS = 250;
   private static final int MIN_CHECKS_PER_TIMEOUT = 8;
   private static final long PROBE_DELAY_MILLIS = 750;
@@ -84,8 +93,11 @@ final class ProgressMonitor {
       return;
     }
     if (millisWithoutData >= timeoutMillis) {
+      String message = "No data arrived within " + timeoutMillis + " ms";
       failureListener.accept(
-          new SocketTimeoutException("No data arrived within " + timeoutMillis + " ms"));
+          isUnreachable
+              ? new SocketTimeoutException(message)
+              : new ReachableTimeoutException(message));
     } else {
       if (millisWithoutContact >= PROBE_DELAY_MILLIS && !isProbePending) {
         isProbePending = true;

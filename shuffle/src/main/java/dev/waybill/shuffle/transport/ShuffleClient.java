@@ -5,6 +5,7 @@ import dev.waybill.metadata.WorkerEntry;
 import dev.waybill.shuffle.output.OutputSet;
 import dev.waybill.shuffle.page.ArrayPool;
 import dev.waybill.shuffle.page.ChunkRequest;
+import dev.waybill.shuffle.transport.ProgressMonitor.ReachableTimeoutException;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
@@ -30,11 +31,18 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
-/** Keeps one connection to each source incarnation. Thread-safe. */
+/**
+ * Keeps one connection to each source incarnation. Thread-safe.
+ *
+ * <p>A request to a silent but reachable source is repeated on a new connection with twice the
+ * timeout. With a constant timeout, a source whose backlog exceeds it would serve only readers that
+ * have left (journal/suspicion.md). Meanwhile the source is reported as unreachable.
+ */
 public final class ShuffleClient {
   /** Allows for one retransmission of the connection request, which Linux sends after 1 s. */
   private static final int PROBE_TIMEOUT_MILLIS = 1500;
 
+  private static final int MAX_TIMEOUT_RETRY_COUNT = 2;
   private static final int BUSY_SOURCE_PERCENT = 90;
   private static final int MAX_REMOVED_INCARNATION_COUNT = 4096;
   private static final AdaptiveRecvByteBufAllocator RECEIVE_ALLOCATOR =
@@ -63,6 +71,25 @@ public final class ShuffleClient {
   public CompletableFuture<FetchResponse> fetchChunk(
       WorkerEntry worker, OutputSet outputs, ChunkRequest request) {
     return sendRequest(worker, id -> new FetchRequest(id, request, outputs).encodeFrame());
+  }
+
+  /** Like {@link #fetchChunk}, but repeats the request after a timeout of a reachable source. */
+  public CompletableFuture<FetchResponse> fetchChunkWithRetries(
+      WorkerEntry worker, OutputSet outputs, ChunkRequest request) {
+    CompletableFuture<FetchResponse> response = fetchChunk(worker, outputs, request);
+    for (int index = 0; index < MAX_TIMEOUT_RETRY_COUNT; index++) {
+      response =
+          response.exceptionallyCompose(failure ->
+              isReachableTimeout(failure)
+                  ? fetchChunk(worker, outputs, request)
+                  : CompletableFuture.failedFuture(failure));
+    }
+    return response;
+  }
+
+  private static boolean isReachableTimeout(@Nullable Throwable failure) {
+    return failure != null
+        && (failure instanceof ReachableTimeoutException || isReachableTimeout(failure.getCause()));
   }
 
   /**
@@ -170,19 +197,21 @@ public final class ShuffleClient {
     }
     FetchConnection connection = connections.get(worker.incarnation());
     if (connection == null || connection.hasFailed()) {
-      connection = openConnection(worker);
+      int timeoutCount = connection == null ? 0 : connection.countTimeouts();
+      connection = openConnection(worker, Math.min(MAX_TIMEOUT_RETRY_COUNT, timeoutCount));
       connections.put(worker.incarnation(), connection);
     }
     return connection;
   }
 
-  private FetchConnection openConnection(WorkerEntry worker) {
+  private FetchConnection openConnection(WorkerEntry worker, int precedingTimeoutCount) {
     EventLoop eventLoop = eventLoops.next();
     var connection =
         new FetchConnection(
             eventLoop,
             pool,
             timeout,
+            precedingTimeoutCount,
             new LinkMeter(worker.workerId()),
             () -> probeIfSampled(worker));
     var _ =
