@@ -222,6 +222,7 @@ public final class Scheduler implements ConnectionListener {
     workers.removeExpiredWorkers();
     connectivity.onTick();
     slowSources.onTick();
+    dispatcher.onTick();
     suspectSources.onTick();
     outcomes.onTick();
     offloadCleaner.onTick();

@@ -15,9 +15,13 @@ final class BucketBacklog implements BucketStealing.Backlog {
   /** A stolen task fetches alone what its owner would fetch together with the adjacent buckets. */
   private static final double REQUEST_NANOS = 100_000;
 
-  private static final long UNMEASURED_TASK_NANOS = 10_000_000;
+  /** A task leaves a working owner only if it costs this multiple of its additional requests. */
+  private static final double MIN_TASK_TO_REQUEST_RATIO = 2;
+
+  private static final double UNMEASURED_TASK_NANOS = 10_000_000;
 
   private final BucketPass pass;
+  private final BucketPass portablePass;
   private final int workerCount;
   private final Supplier<double[]> taskNanosByBucket = Suppliers.memoize(this::sumTaskNanos);
 
@@ -26,7 +30,19 @@ final class BucketBacklog implements BucketStealing.Backlog {
   BucketBacklog(List<StageExecution> stages, int workerCount, ColdBuckets coldBuckets) {
     pass = new BucketPass(stages.stream().filter(StageExecution::isRunnable).toList());
     this.workerCount = workerCount;
+    portablePass = new BucketPass(pass.stages.stream().filter(this::isPortable).toList());
     coldIndexes = Suppliers.memoize(() -> selectColdBuckets(coldBuckets));
+  }
+
+  /** Returns whether the tasks of {@code stage} are worth their requests on another worker. */
+  boolean isPortable(StageExecution stage) {
+    return stage.isRepairing()
+        || estimateCostNanos(stage) >= MIN_TASK_TO_REQUEST_RATIO * estimateRequestNanos(stage);
+  }
+
+  @Override
+  public boolean hasPortableTask(int bucketIndex) {
+    return portablePass.hasPendingTask(bucketIndex);
   }
 
   @Override
@@ -48,18 +64,29 @@ final class BucketBacklog implements BucketStealing.Backlog {
   @Override
   public double estimateCopyNanos(int bucketIndex) {
     double valueCount = 0;
-    long requestCount = 0;
+    double requestNanos = 0;
     for (StageExecution stage : pass.stages) {
       if (stage.tasks.getPendingTasks().containsTask(bucketIndex)) {
         valueCount = Math.max(valueCount, stage.valuesPerBucket);
-        requestCount +=
-            workerCount
-                * stage.plan.reads().stream()
-                    .filter(read -> read.mode() == ShuffleRead.Mode.PARTITIONED)
-                    .count();
+        requestNanos += isPortable(stage) ? estimateRequestNanos(stage) : 0;
       }
     }
-    return COPY_NANOS_PER_VALUE * valueCount + REQUEST_NANOS * (double) requestCount;
+    return COPY_NANOS_PER_VALUE * valueCount + requestNanos;
+  }
+
+  private double estimateRequestNanos(StageExecution stage) {
+    return REQUEST_NANOS
+        * workerCount
+        * (double)
+            stage.plan.reads().stream()
+                .filter(read -> read.mode() == ShuffleRead.Mode.PARTITIONED)
+                .count();
+  }
+
+  /** Omits the waits for sources, which the requests of a stolen task would only lengthen. */
+  private static double estimateCostNanos(StageExecution stage) {
+    double nanos = stage.counters.estimateTaskCostNanos();
+    return nanos == 0 ? UNMEASURED_TASK_NANOS : nanos;
   }
 
   private BitSet selectColdBuckets(ColdBuckets coldBuckets) {
@@ -74,8 +101,8 @@ final class BucketBacklog implements BucketStealing.Backlog {
 
   private double[] sumTaskNanos() {
     double[] sums = new double[pass.pendingBuckets.length()];
-    for (StageExecution stage : pass.stages) {
-      double taskNanos = (double) stage.counters.getMeanTaskNanos().orElse(UNMEASURED_TASK_NANOS);
+    for (StageExecution stage : portablePass.stages) {
+      double taskNanos = estimateCostNanos(stage);
       var taskIndexes = new BitSet();
       stage.tasks.getPendingTasks().collectTasks(taskIndexes);
       taskIndexes.stream().forEach(index -> sums[index] += taskNanos);

@@ -1,6 +1,5 @@
 package dev.waybill.coordinator.scheduler.dispatch;
 
-import dev.waybill.common.thread.TaskState;
 import dev.waybill.coordinator.cluster.Metric;
 import dev.waybill.coordinator.planning.CacheLayout;
 import dev.waybill.coordinator.scheduler.context.SchedulerContext;
@@ -10,6 +9,7 @@ import dev.waybill.coordinator.scheduler.stage.Attempt;
 import dev.waybill.coordinator.scheduler.stage.StageExecution;
 import dev.waybill.coordinator.scheduler.stage.TaskLauncher;
 import dev.waybill.coordinator.scheduler.worker.WorkerPool;
+import dev.waybill.coordinator.scheduler.worker.WorkerSpeeds;
 import dev.waybill.coordinator.scheduler.worker.WorkerState;
 import dev.waybill.protocol.message.TaskReport;
 import java.util.ArrayList;
@@ -40,8 +40,13 @@ final class BucketDispatcher {
    * The runnable stages with one bucket count.
    *
    * @param priorityPass the stages for which other statements wait. They run ahead of the cycle
+   * @param portablePass the stages whose tasks are worth running on another worker than the owner
    */
-  private record Cycle(BucketOwnership ownership, BucketPass pass, BucketPass priorityPass) {}
+  private record Cycle(
+      BucketOwnership ownership,
+      BucketPass pass,
+      BucketPass priorityPass,
+      BucketPass portablePass) {}
 
   private final SchedulerContext context;
   private final WorkerPool pool;
@@ -85,15 +90,7 @@ final class BucketDispatcher {
     if (bucketCount == 0) {
       return;
     }
-    // The waits for other workers and for the store do not depend on this worker.
-    double nanos =
-        success.getSlotMicrosCount() == 0
-            ? (double) success.getElapsedNanos()
-            : 1000.0
-                * (double)
-                    (success.getSlotMicros(TaskState.CPU.ordinal())
-                        + success.getSlotMicros(TaskState.CPU_WAIT.ordinal())
-                        + success.getSlotMicros(TaskState.DISK.ordinal()));
+    double nanos = WorkerSpeeds.getBusyNanos(success);
     DoubleSummaryStatistics nanosPerBucket =
         nanosPerBucketByStage.computeIfAbsent(stage, _ -> new DoubleSummaryStatistics());
     nanosPerBucket.accept(nanos / bucketCount);
@@ -126,14 +123,15 @@ final class BucketDispatcher {
               ownerships.computeIfAbsent(
                   bucketCount, _ -> new BucketOwnership(launcher, bucketCount));
           var pass = new BucketPass(stages);
-          ownership.refreshOwners(
-              new BucketBacklog(stages, ownership.getOwners().size(), ownership.coldBuckets),
-              lastRefreshMillis);
+          var backlog =
+              new BucketBacklog(stages, ownership.getOwners().size(), ownership.coldBuckets);
+          ownership.refreshOwners(backlog, lastRefreshMillis);
           cycles.add(
               new Cycle(
                   ownership,
                   pass,
-                  new BucketPass(stages.stream().filter(priorityStages::contains).toList())));
+                  new BucketPass(stages.stream().filter(priorityStages::contains).toList()),
+                  new BucketPass(stages.stream().filter(backlog::isPortable).toList())));
         });
   }
 
@@ -174,16 +172,17 @@ final class BucketDispatcher {
       bucketIndexes.addLast(bucketIndexes.removeFirst());
     }
     int stolenIndex = owner.stolenBucketIndex;
+    BucketPass stolenPass = owner.stealsAllTasks ? pass : cycle.portablePass();
     if (stolenIndex >= 0) {
       launchBucketTasks(
-          pass,
+          stolenPass,
           stolenIndex,
           worker,
           hasCapacity,
           _ -> context.addToCounter(Metric.TASKS_STOLEN, 1));
     }
     if (!pass.hasPendingTask(bucketIndexes.getFirst())
-        && (stolenIndex < 0 || !pass.hasPendingTask(stolenIndex))) {
+        && (stolenIndex < 0 || !stolenPass.hasPendingTask(stolenIndex))) {
       pass.finishedOwners.add(owner);
     }
   }

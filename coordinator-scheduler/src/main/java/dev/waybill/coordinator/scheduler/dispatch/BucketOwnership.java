@@ -30,6 +30,9 @@ final class BucketOwnership {
     /** The bucket of another owner whose tasks follow those of {@link #bucketIndexes}, or -1. */
     int stolenBucketIndex = -1;
 
+    /** Whether it also takes the tasks of that bucket whose requests cost more than they save. */
+    boolean stealsAllTasks;
+
     boolean isAvailable = true;
 
     /** Whether it does not run its pending tasks, because it is excluded or its disk is full. */

@@ -32,7 +32,10 @@ final class BucketStealing {
   interface Backlog {
     boolean hasPendingTask(int bucketIndex);
 
-    /** Returns the running time of the pending tasks of a bucket. */
+    /** Returns whether a pending task of a bucket is worth its requests on another worker. */
+    boolean hasPortableTask(int bucketIndex);
+
+    /** Returns the processor time of those tasks. */
     double estimateTaskNanos(int bucketIndex);
 
     /** Returns whether the owner of a bucket must download it before those tasks. */
@@ -55,6 +58,7 @@ final class BucketStealing {
 
   private final Backlog backlog;
   private final BitSet stolenIndexes = new BitSet();
+  private final BitSet stalledIndexes = new BitSet();
 
   private BucketStealing(Backlog backlog) {
     this.backlog = backlog;
@@ -67,11 +71,14 @@ final class BucketStealing {
 
   private void assignBuckets(Collection<Owner> owners) {
     List<Owner> idleOwners = new ArrayList<>();
+    owners.stream()
+        .filter(owner -> owner.isStalled)
+        .forEach(owner -> owner.bucketIndexes.forEach(stalledIndexes::set));
     for (Owner owner : owners) {
       if (owner.stolenBucketIndex >= 0
           && owner.isAvailable
           && isStealable(owner.stolenBucketIndex)) {
-        stolenIndexes.set(owner.stolenBucketIndex);
+        stealBucket(owner, owner.stolenBucketIndex);
       } else {
         owner.stolenBucketIndex = -1;
         if (owner.isAvailable && owner.bucketIndexes.stream().noneMatch(backlog::hasPendingTask)) {
@@ -155,11 +162,18 @@ final class BucketStealing {
 
   private void stealBucket(Owner thief, int bucketIndex) {
     thief.stolenBucketIndex = bucketIndex;
+    thief.stealsAllTasks = isDelayed(bucketIndex);
     thief.replicaIndexes.set(bucketIndex);
     stolenIndexes.set(bucketIndex);
   }
 
   private boolean isStealable(int bucketIndex) {
-    return backlog.hasPendingTask(bucketIndex) && !stolenIndexes.get(bucketIndex);
+    return backlog.hasPendingTask(bucketIndex)
+        && !stolenIndexes.get(bucketIndex)
+        && (backlog.hasPortableTask(bucketIndex) || isDelayed(bucketIndex));
+  }
+
+  private boolean isDelayed(int bucketIndex) {
+    return stalledIndexes.get(bucketIndex) || backlog.isCold(bucketIndex);
   }
 }

@@ -13,6 +13,7 @@ import dev.waybill.coordinator.scheduler.stage.StageExecution;
 import dev.waybill.coordinator.scheduler.stage.TaskLauncher;
 import dev.waybill.coordinator.scheduler.worker.WorkerPool;
 import dev.waybill.coordinator.scheduler.worker.WorkerState;
+import dev.waybill.coordinator.scheduler.worker.WorkerState.Exclusion;
 import dev.waybill.protocol.AttemptId;
 import dev.waybill.protocol.TaskMessages;
 import java.util.ArrayList;
@@ -73,7 +74,7 @@ public final class TaskBalancer {
     }
   }
 
-  /** Withdraws the attempts that a worker has not started when it begins to drain. */
+  /** Withdraws the attempts that a worker has not started when it begins to drain or lag. */
   public void withdrawQueuedTasks(WorkerState worker) {
     if (pool.findLeastLoadedMatch(candidate -> candidate != worker) == null) {
       return;
@@ -89,15 +90,25 @@ public final class TaskBalancer {
         .forEach(launcher::withdrawAttempt);
   }
 
-  /** Gives idle slots a second attempt of tasks that are slow or on an unresponsive worker. */
+  /**
+   * Gives idle slots a second attempt of tasks that are slow or on an unresponsive worker. A night
+   * has no idle slot, so a lagging worker's tasks, and scans for which other queries wait, also
+   * join a full queue.
+   */
   public void speculateTasks(Collection<QueryExecution> queries) {
     for (QueryExecution query : queries) {
       for (StageExecution stage :
           Iterables.concat(query.getRunnableStages(), query.getRunnableBucketStages())) {
-        if (pool.findIdleWorker(null) == null) {
-          return;
+        boolean isAwaitedScan = query.hasDependents && stage.layout instanceof ScanLayout;
+        for (Attempt attempt : stage.tasks.getAttempts()) {
+          boolean isUrgent =
+              attempt.worker().isLagging
+                  ? !stage.plan.readsBuckets()
+                  : isAwaitedScan && !stage.tasks.getPendingTasks().hasLaunchableTask();
+          if (isUrgent || pool.findIdleWorker(null) != null) {
+            speculateTask(attempt, isUrgent);
+          }
         }
-        stage.tasks.getAttempts().forEach(this::speculateTask);
       }
     }
   }
@@ -208,8 +219,19 @@ public final class TaskBalancer {
     return stage.getMillisInState() >= stage.layout.getStealDelayMillis();
   }
 
-  private void speculateTask(Attempt attempt) {
-    WorkerState worker = isStraggler(attempt) ? findSecondWorker(attempt) : null;
+  private void speculateTask(Attempt attempt, boolean isUrgent) {
+    if (!isStraggler(attempt)) {
+      return;
+    }
+    WorkerState worker = findSecondWorker(attempt);
+    if (worker == null && isUrgent && allowsOptionalAttempt(attempt)) {
+      worker =
+          pool.findLeastLoadedMatch(candidate ->
+              candidate != attempt.worker()
+                  && !candidate.isLagging
+                  && candidate.getLoad() < WorkerPool.EXCLUSIVE_WEIGHT
+                  && launcher.disks.hasSpareSpace(attempt.stage(), candidate));
+    }
     if (worker != null
         && (allowsOptionalAttempt(attempt) || allowsBucketCopy(attempt, worker))
         && launcher.shares.allowsLaunch(attempt.stage())) {
@@ -241,6 +263,7 @@ public final class TaskBalancer {
       case SUSPECTED -> true;
       case ACTIVE, EXCLUDED, DRAINING ->
           attempt.worker().isSuspect(context.getTickMillis())
+              || attempt.worker().hasExclusion(Exclusion.LAGGING, context.getTickMillis())
               || ageMillis
                   > STRAGGLER_LATENCY_FACTOR
                       * attempt.stage().counters.getMeanLatencyMillis().orElse(ageMillis);

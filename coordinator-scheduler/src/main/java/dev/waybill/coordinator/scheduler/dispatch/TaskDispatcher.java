@@ -3,6 +3,7 @@ package dev.waybill.coordinator.scheduler.dispatch;
 import dev.waybill.coordinator.planning.ScanLayout;
 import dev.waybill.coordinator.scheduler.context.SchedulerContext;
 import dev.waybill.coordinator.scheduler.execution.QueryExecution;
+import dev.waybill.coordinator.scheduler.health.LaggingWorkers;
 import dev.waybill.coordinator.scheduler.stage.Attempt;
 import dev.waybill.coordinator.scheduler.stage.PendingTasks;
 import dev.waybill.coordinator.scheduler.stage.StageExecution;
@@ -34,6 +35,7 @@ public final class TaskDispatcher {
   private final TaskBalancer balancer;
   private final SchedulingPolicy policy;
   private final BucketDispatcher buckets;
+  private final LaggingWorkers laggingWorkers;
   private final TreeSet<Retry> retries =
       new TreeSet<>(Comparator.comparingLong(Retry::dueMillis).thenComparingLong(Retry::sequence));
   private long retryCount;
@@ -49,6 +51,7 @@ public final class TaskDispatcher {
     this.launcher = launcher;
     this.balancer = balancer;
     buckets = new BucketDispatcher(context, pool, launcher);
+    laggingWorkers = new LaggingWorkers(context, workers);
     policy = new SchedulingPolicy(context.options.fairSharePercent(), workers::getLossesPerSecond);
   }
 
@@ -64,7 +67,14 @@ public final class TaskDispatcher {
 
   void onAttemptSucceeded(Attempt attempt, TaskReport.Success success) {
     buckets.onAttemptSucceeded(attempt, success);
+    laggingWorkers.recordSuccess(attempt, success);
     WorkerPool.recordSuccess(attempt.worker());
+  }
+
+  public void onTick() {
+    laggingWorkers
+        .reviseExclusions(launcher.placement.getSpareDiskShare())
+        .forEach(balancer::withdrawQueuedTasks);
   }
 
   /** Launches tasks until every worker's queue is full or no task is runnable. */

@@ -66,7 +66,7 @@ public final class StageCounters {
     countedTasks.set(0, taskCount);
   }
 
-  static long getInputBytes(TaskReport.Success counters) {
+  public static long getInputBytes(TaskReport.Success counters) {
     return counters.getShuffleReadBytes() + counters.getScannedBytes();
   }
 

@@ -8,6 +8,7 @@ import dev.waybill.coordinator.state.LoggedBuckets;
 import dev.waybill.plan.bucket.BucketLayout;
 import dev.waybill.plan.bucket.BucketRange;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -75,6 +76,7 @@ public final class BucketPlacement {
 
   private long restartTimeoutMillis = RESTART_TIMEOUT_MILLIS;
   private boolean areLayoutsStored;
+  private double spareDiskShare = 1;
 
   public BucketPlacement(SchedulerContext context, WorkerRegistry workers, WorkerPool pool) {
     this.context = context;
@@ -136,6 +138,11 @@ public final class BucketPlacement {
         .filter(layout -> logged.isStored(layout, buildId))
         .map(BucketLayout::id)
         .collect(Collectors.toSet());
+  }
+
+  /** Returns the fraction of all caches without which the layouts would still fit. */
+  public double getSpareDiskShare() {
+    return ownersByBucketCount.isEmpty() ? 1 : spareDiskShare;
   }
 
   public boolean hasSpaceForCopies(long cacheId) {
@@ -260,6 +267,8 @@ public final class BucketPlacement {
                 weights.keySet(),
                 areLayoutsStored,
                 context.getTickMillis());
+    Arrays.setAll(
+        ownerIds, index -> isLagging(ownerIds[index]) ? TaskLayout.NO_CACHE_ID : ownerIds[index]);
     BucketShares.assignBuckets(ownerIds, weights);
     BucketHolders newOwners = BucketHolders.of(ownerIds);
     return newOwners.equals(owners) ? owners : newOwners;
@@ -280,6 +289,9 @@ public final class BucketPlacement {
             .filter(disk -> isEligible(disk.worker().getCacheId()))
             .mapToDouble(WorkerDisk::cacheCapacityBytes)
             .sum();
+    double maxLayoutBytes =
+        MAX_FILLED_SHARE * disks.stream().mapToDouble(WorkerDisk::cacheCapacityBytes).sum();
+    spareDiskShare = Math.max(0, 1 - (double) layoutBytes / Math.max(1, maxLayoutBytes));
     double sharePerByte =
         Math.max(
             MAX_FILLED_SHARE / (double) Math.max(1, layoutBytes),
@@ -293,9 +305,15 @@ public final class BucketPlacement {
 
   private Map<Long, Double> computeWeights() {
     Map<Long, Double> capacities = new LinkedHashMap<>();
-    pool.listCachingWorkers()
+    pool.listCachingWorkers().stream()
+        .filter(worker -> !worker.isLagging)
         .forEach(worker -> capacities.put(worker.getCacheId(), speeds.getCapacity(worker)));
     return BucketShares.limitShares(capacities, id -> maxSharesByCacheId.getOrDefault(id, 1.0));
+  }
+
+  private boolean isLagging(long cacheId) {
+    WorkerState worker = findHolder(cacheId);
+    return worker != null && worker.isLagging;
   }
 
   private boolean keepsBuckets(long cacheId) {

@@ -24,6 +24,11 @@ final class BucketShares {
 
   private static final int MAX_PARTS_PER_SHARE = 8;
 
+  /** The tasks of a shorter range fetch one by one, which is costly with this many sources. */
+  private static final int SHARED_FETCH_LENGTH = 4;
+
+  private static final int MANY_SOURCES_COUNT = 64;
+
   private final long[] ownerIds;
   private final Map<Long, Integer> bucketCounts = new HashMap<>();
   private final Map<Long, Double> shares = new LinkedHashMap<>();
@@ -41,7 +46,11 @@ final class BucketShares {
     double totalWeight = weights.values().stream().mapToDouble(Double::doubleValue).sum();
     weights.forEach((cacheId, weight) -> shares.put(cacheId, bucketCount * weight / totalWeight));
     meanShare = (double) bucketCount / weights.size();
-    minPartLength = Math.max(1, (int) meanShare / MAX_PARTS_PER_SHARE);
+    int sharedLength =
+        weights.size() >= MANY_SOURCES_COUNT
+            ? Math.min(SHARED_FETCH_LENGTH, (int) meanShare / SHARED_FETCH_LENGTH)
+            : 0;
+    minPartLength = Math.max(Math.max(1, sharedLength), (int) meanShare / MAX_PARTS_PER_SHARE);
   }
 
   /**

@@ -1,5 +1,7 @@
 package dev.waybill.coordinator.scheduler.worker;
 
+import dev.waybill.common.thread.TaskState;
+import dev.waybill.protocol.message.TaskReport;
 import java.util.Map;
 import java.util.WeakHashMap;
 
@@ -36,6 +38,17 @@ public final class WorkerSpeeds {
 
   private final Map<WorkerState, Estimate> estimates = new WeakHashMap<>();
   private long nextRevisionMillis;
+
+  /** Returns a task's time without its waits for other workers and for the store. */
+  public static double getBusyNanos(TaskReport.Success success) {
+    return success.getSlotMicrosCount() == 0
+        ? (double) success.getElapsedNanos()
+        : 1000.0
+            * (double)
+                (success.getSlotMicros(TaskState.CPU.ordinal())
+                    + success.getSlotMicros(TaskState.CPU_WAIT.ordinal())
+                    + success.getSlotMicros(TaskState.DISK.ordinal()));
+  }
 
   /** Records a task that took {@code actualNanos}, and {@code expectedNanos} on the mean worker. */
   public void recordTask(WorkerState worker, double expectedNanos, double actualNanos) {

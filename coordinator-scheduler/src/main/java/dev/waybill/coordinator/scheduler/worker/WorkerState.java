@@ -37,7 +37,9 @@ public final class WorkerState {
     /** It has no link to some active worker; see {@code ConnectivityMonitor}. */
     UNREACHABLE,
     /** It serves its outputs too slowly; see {@code SlowSourceDetector}. */
-    SLOW
+    SLOW,
+    /** It computes too slowly; see {@code LaggingWorkers}. Its outputs stay in use. */
+    LAGGING
   }
 
   private static final long SUSPICION_MILLIS = 3000;
@@ -48,8 +50,19 @@ public final class WorkerState {
   /** A connection that closes after this silence was closed by the transport's read timeout. */
   private static final long MIN_READ_TIMEOUT_MILLIS = 20_000;
 
+  /** A message after this silence shows an overloaded host or link, and not a failed one. */
+  private static final long LATE_MESSAGE_MILLIS = 2000;
+
+  /** For this long after such a message, the worker timeout is multiplied by the factor. */
+  private static final long OVERLOAD_MILLIS = 60_000;
+
+  private static final int OVERLOAD_TIMEOUT_FACTOR = 3;
+
   public final WorkerEntry entry;
   public boolean isQueueAdvancing;
+
+  /** Whether it owns no buckets, from its exclusion as LAGGING until it has recovered. */
+  public boolean isLagging;
 
   /** When its tasks last failed for lack of the store, if they do so persistently, or else 0. */
   public long storeFailureMillis;
@@ -80,6 +93,7 @@ public final class WorkerState {
   private Heartbeat heartbeat = Heartbeat.getDefaultInstance();
   private long lastMessageMillis;
   private long removalDeadlineMillis;
+  private long overloadEndMillis;
   private boolean isDrained;
 
   WorkerState(WorkerEntry entry, int indexOnHost, Membership membership, long timeoutMillis) {
@@ -149,7 +163,8 @@ public final class WorkerState {
     if (membership != Membership.REGISTERING) {
       membership = Membership.ATTACHED;
     }
-    onMessage(nowMillis);
+    lastMessageMillis = nowMillis;
+    postponeRemoval(nowMillis);
   }
 
   void onEntryDurable() {
@@ -159,8 +174,11 @@ public final class WorkerState {
   }
 
   public void onMessage(long nowMillis) {
+    if (getMillisSinceMessage(nowMillis) >= LATE_MESSAGE_MILLIS) {
+      overloadEndMillis = nowMillis + OVERLOAD_MILLIS;
+    }
     lastMessageMillis = nowMillis;
-    removalDeadlineMillis = nowMillis + timeoutMillis;
+    postponeRemoval(nowMillis);
   }
 
   void onHeartbeat(Heartbeat newHeartbeat, boolean isDrainComplete) {
@@ -187,7 +205,9 @@ public final class WorkerState {
 
   /** Gives the worker a whole timeout from now. */
   void postponeRemoval(long nowMillis) {
-    removalDeadlineMillis = nowMillis + timeoutMillis;
+    boolean isOverloaded = isLagging || nowMillis < overloadEndMillis;
+    removalDeadlineMillis =
+        nowMillis + (isOverloaded ? OVERLOAD_TIMEOUT_FACTOR : 1) * timeoutMillis;
   }
 
   void onRemoval() {
@@ -206,7 +226,8 @@ public final class WorkerState {
   public boolean isAvailable(long nowMillis) {
     return !heartbeat.getIsDraining()
         && !hasExclusion(Exclusion.UNREACHABLE, nowMillis)
-        && !hasExclusion(Exclusion.SLOW, nowMillis);
+        && !hasExclusion(Exclusion.SLOW, nowMillis)
+        && !hasExclusion(Exclusion.LAGGING, nowMillis);
   }
 
   /** Returns whether readers should not count on this worker's outputs now. */

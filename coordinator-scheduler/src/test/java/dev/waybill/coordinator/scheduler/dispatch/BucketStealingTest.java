@@ -29,6 +29,11 @@ class BucketStealingTest {
     }
 
     @Override
+    public boolean hasPortableTask(int bucketIndex) {
+      return taskNanos.get(bucketIndex) > 0;
+    }
+
+    @Override
     public double estimateTaskNanos(int bucketIndex) {
       return taskNanos.get(bucketIndex);
     }
@@ -84,6 +89,18 @@ class BucketStealingTest {
         owners, new FirstOwnerBacklog(List.of(1e8, 1e8, 2e8), 5e9, Set.of(0, 1)));
 
     assertThat(owners).extracting(owner -> owner.stolenBucketIndex).containsExactly(-1, -1, 1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, -1", "true, 0"})
+  void takesTasksThatAreNotPortableOnlyFromAStalledOwner(boolean isStalled, int expectedIndex) {
+    owners.getFirst().isStalled = isStalled;
+    owners.getLast().replicaIndexes.set(0);
+
+    BucketStealing.assignBuckets(owners, new FirstOwnerBacklog(0, 0));
+
+    assertThat(owners.getLast().stolenBucketIndex).isEqualTo(expectedIndex);
+    assertThat(owners.getLast().stealsAllTasks).isEqualTo(isStalled);
   }
 
   @Test

@@ -68,7 +68,7 @@ class BucketSharesTest {
     BucketShares.assignBuckets(ownerIds, weights);
 
     assertThat(ownerIds).isEqualTo(settledIds).doesNotContain(0);
-    assertThat(countRanges(ownerIds)).isLessThan(900);
+    assertThat(countRanges(ownerIds)).isLessThan(700);
   }
 
   @Test
