@@ -27,8 +27,14 @@ public final class RemainingWork {
   /** The rate is that of this last part of the elapsed time. */
   private static final double RATE_WINDOW_FRACTION = 0.5;
 
-  /** The first tasks of a stage also load what all of them share, so they count only in part. */
+  /**
+   * Prices count only in part until they rest on this fraction of the work that they apply to. The
+   * first tasks of a stage load what all of them share, and the first stages of a phase are small.
+   */
   private static final double CONCLUSIVE_PROGRESS = 0.1;
+
+  /** Without a baseline, a longer time than this multiple of the elapsed time is not reported. */
+  private static final int MAX_EXTRAPOLATION_FACTOR = 100;
 
   /** The weighted sums of a value and of the size that it belongs to. */
   private static final class Ratio {
@@ -49,21 +55,18 @@ public final class RemainingWork {
     }
   }
 
-  /**
-   * The slot time and the output of stages: a fixed part, and one for each measure of their planned
-   * work and for their shuffled bytes.
-   */
-  private record StageCosts(LinearCosts seconds, LinearCosts outputBytes) {
-    StageCosts() {
-      this(new LinearCosts(), new LinearCosts());
-    }
+  /** The costs of the stages of one phase, and how much of their planned work has run. */
+  private static final class PhaseCosts {
+    private final LinearCosts seconds = new LinearCosts();
+    private double doneSize;
+    private double totalSize;
   }
 
   private final RunInfo run;
   private final Map<String, Double> baselineSecondsByName = new HashMap<>();
   private final double elapsedSeconds;
-  private final Map<StagePhase, StageCosts> costsByPhase = new EnumMap<>(StagePhase.class);
-  private final StageCosts tableCosts = new StageCosts();
+  private final Map<StagePhase, PhaseCosts> costsByPhase = new EnumMap<>(StagePhase.class);
+  private final LinearCosts stageCosts = new LinearCosts();
   private final Ratio secondsPerStatement = new Ratio();
   private final Ratio secondsPerValue = new Ratio();
   private final LinearCosts statementCosts = new LinearCosts();
@@ -74,6 +77,8 @@ public final class RemainingWork {
   private final Ratio longestTaskSeconds = new Ratio();
 
   private double recentSeconds;
+  private double filledValueCount;
+  private boolean hasFinishedTask;
 
   private RemainingWork(RunInfo run, @Nullable RunSummary baseline) {
     this.run = run;
@@ -91,13 +96,13 @@ public final class RemainingWork {
   }
 
   /**
-   * Returns nothing until a task of {@code run}, which has all its statements, has finished, and
-   * while the cluster's {@code slotCount} is 0.
+   * Returns nothing until a task of {@code run}, which has all its statements, has finished, while
+   * too little of it has run, and while the cluster's {@code slotCount} is 0.
    */
   public static Optional<Duration> estimateTime(
       RunInfo run, @Nullable RunSummary baseline, int slotCount) {
     var work = new RemainingWork(run, baseline);
-    if (work.costsByPhase.isEmpty() || work.recentSeconds == 0 || slotCount == 0) {
+    if (!work.hasFinishedTask || work.recentSeconds == 0 || slotCount == 0) {
       return Optional.empty();
     }
     // A stage does most of its work early, so spreading it evenly overstates the recent part.
@@ -107,13 +112,16 @@ public final class RemainingWork {
     double tailSeconds =
         Math.min(
             work.longestTaskSeconds.predictValue(1), slotSeconds * (1 - 1 / Math.max(1, rate)));
-    return Optional.of(Duration.ofMillis(Math.round(1e3 * (slotSeconds / rate + tailSeconds))));
+    double seconds = slotSeconds / rate + tailSeconds;
+    return baseline == null && seconds > MAX_EXTRAPOLATION_FACTOR * work.elapsedSeconds
+        ? Optional.empty()
+        : Optional.of(Duration.ofMillis(Math.round(1e3 * seconds)));
   }
 
   /** Returns nothing until a task of {@code run} has finished, unless it has a baseline. */
   public static Optional<Double> estimateSlotSeconds(RunInfo run, @Nullable RunSummary baseline) {
     var work = new RemainingWork(run, baseline);
-    return work.costsByPhase.isEmpty() && baseline == null
+    return !work.hasFinishedTask && baseline == null
         ? Optional.empty()
         : Optional.of(work.estimateRun());
   }
@@ -126,8 +134,12 @@ public final class RemainingWork {
   private double estimateRun() {
     double valueCount = (double) run.unfilledValueCount();
     return run.statements().stream().mapToDouble(this::estimateStatement).sum()
-        + (secondsPerFilledValue.isKnown() ? secondsPerFilledValue : secondsPerValue)
-            .predictValue(valueCount);
+        + interpolateByProgress(
+            secondsPerValue.predictValue(valueCount),
+            secondsPerFilledValue.predictValue(valueCount),
+            secondsPerValue.isKnown()
+                ? filledValueCount / Math.max(1, filledValueCount + valueCount)
+                : 1);
   }
 
   private void addStage(StatementInfo statement, StageInfo stage) {
@@ -137,36 +149,43 @@ public final class RemainingWork {
         getSeconds(stage)
             * Math.clamp(
                 (endSeconds - windowStart) * 1e3 / Math.max(1, stage.elapsedMillis()), 0, 1);
-    if (stage.completedTaskCount() == 0 || stage.phase() == null) {
+    if (stage.phase() == null) {
       return;
     }
+    PhaseCosts phaseCosts = costsByPhase.computeIfAbsent(stage.phase(), _ -> new PhaseCosts());
+    double size = 1.0 + (double) stage.plannedWork().cost();
+    phaseCosts.totalSize += size;
+    if (stage.completedTaskCount() == 0) {
+      return;
+    }
+    hasFinishedTask = true;
     double weight = computeWeight(endSeconds);
     double progress = computeProgress(stage);
-    double[] sizes = listSizes(stage, progress, (double) stage.shuffleReadBytes());
-    StageCosts phaseCosts = costsByPhase.computeIfAbsent(stage.phase(), _ -> new StageCosts());
+    double valueCount = progress * (double) stage.plannedWork().valueCount();
     if (stage.phase() == StagePhase.FILL) {
-      secondsPerFilledValue.addSample(
-          weight, getSeconds(stage), progress * (double) stage.plannedWork().valueCount());
+      secondsPerFilledValue.addSample(weight, getSeconds(stage), valueCount);
+      filledValueCount += valueCount;
       return;
     }
+    double[] sizes = listSizes(statement, stage, progress);
+    phaseCosts.doneSize += progress * size;
+    phaseCosts.seconds.addSample(weight, getSeconds(stage), sizes);
+    stageCosts.addSample(weight, getSeconds(stage), sizes);
+    secondsPerValue.addSample(weight, getSeconds(stage), valueCount);
     longestTaskSeconds.addSample(weight * getSeconds(stage), stage.maxTaskNanos() / 1e9, 1);
-    for (StageCosts costs :
-        stage.plannedWork().valueCount() > 0
-            ? List.of(phaseCosts, tableCosts)
-            : List.of(phaseCosts)) {
-      costs.seconds.addSample(weight, getSeconds(stage), sizes);
-      costs.outputBytes.addSample(weight, (double) stage.outputBytes(), sizes);
-    }
   }
 
-  /** An unfinished statement counts in proportion to its progress. */
   private void addStatement(StatementInfo statement) {
+    List<StageInfo> stages = listOwnStages(statement);
     double doneSeconds = sumOwnSeconds(statement);
+    double totalSeconds = doneSeconds + sumRemainingStages(statement);
+    // The first statements to finish are the smallest, so those that are only planned count too.
+    if (totalSeconds > 0 && statement.plannedWork().valueCount() > 0) {
+      statementCosts.addSample(1, totalSeconds, listSizes(statement.plannedWork(), 1));
+    }
     if (doneSeconds == 0) {
       return;
     }
-    List<StageInfo> stages = listOwnStages(statement);
-    double totalSeconds = doneSeconds + sumRemainingStages(statement);
     double meanEndSeconds =
         stages.stream()
                 .mapToDouble(stage -> getSeconds(stage) * getEndSeconds(statement, stage))
@@ -174,13 +193,6 @@ public final class RemainingWork {
             / doneSeconds;
     double weight = computeWeight(meanEndSeconds) * doneSeconds / totalSeconds;
     secondsPerStatement.addSample(weight, totalSeconds, 1);
-    secondsPerValue.addSample(
-        weight,
-        totalSeconds,
-        stages.stream().mapToDouble(stage -> (double) stage.plannedWork().valueCount()).sum());
-    if (statement.plannedWork().valueCount() > 0) {
-      statementCosts.addSample(weight, totalSeconds, listSizes(statement.plannedWork(), 1));
-    }
     Double baselineSeconds = baselineSecondsByName.get(statement.name());
     if (baselineSeconds != null) {
       secondsPerBaselineSecond.addSample(weight, totalSeconds, baselineSeconds);
@@ -214,36 +226,41 @@ public final class RemainingWork {
     return progress * seconds + (1 - progress) * Math.max(0, expectedSeconds - doneSeconds);
   }
 
-  /** The stages of a statement follow their inputs. */
   private double sumRemainingStages(StatementInfo statement) {
-    if (statement.state().isTerminal()) {
+    return statement.state().isTerminal()
+        ? 0
+        : listOwnStages(statement).stream()
+            .mapToDouble(stage -> estimateStage(statement, stage))
+            .sum();
+  }
+
+  /** Returns the remaining slot time of {@code stage}. */
+  private double estimateStage(StatementInfo statement, StageInfo stage) {
+    PhaseCosts phaseCosts = costsByPhase.get(stage.phase());
+    if (phaseCosts == null) {
       return 0;
     }
-    Map<Integer, Double> outputBytesByStageId = new HashMap<>();
-    double sum = 0;
-    for (StageInfo stage : listOwnStages(statement)) {
-      double doneSeconds = getSeconds(stage);
-      boolean readsTable = stage.plannedWork().valueCount() > 0;
-      StageCosts costs =
-          costsByPhase.getOrDefault(stage.phase(), readsTable ? tableCosts : new StageCosts());
-      double inputBytes =
-          stage.inputStageIds().stream()
-              .mapToDouble(stageId -> outputBytesByStageId.getOrDefault(stageId, 0.0))
-              .sum();
-      double[] sizes = listSizes(stage, 1, inputBytes);
-      // A stage that has exceeded its estimate is not about to end.
-      double seconds = Math.max(costs.seconds.predictCost(sizes) - doneSeconds, doneSeconds / 2);
-      double outputBytes = costs.outputBytes.predictCost(sizes);
-      if (stage.completedTaskCount() > 0) {
-        double progress = computeProgress(stage);
-        double confidence = Math.min(1, progress / CONCLUSIVE_PROGRESS);
-        seconds += confidence * (doneSeconds * (1 / progress - 1) - seconds);
-        outputBytes = (double) stage.outputBytes() * stage.taskCount() / stage.completedTaskCount();
-      }
-      sum += seconds;
-      outputBytesByStageId.put(stage.stageId(), outputBytes);
+    double[] sizes = listSizes(statement, stage, 1);
+    double totalSeconds =
+        interpolateByProgress(
+            stageCosts.predictCost(sizes),
+            phaseCosts.seconds.predictCost(sizes),
+            phaseCosts.doneSize / phaseCosts.totalSize);
+    double doneSeconds = getSeconds(stage);
+    // A stage that has exceeded its estimate is not about to end.
+    double seconds = Math.max(totalSeconds - doneSeconds, doneSeconds / 2);
+    if (stage.completedTaskCount() == 0) {
+      return seconds;
     }
-    return sum;
+    double progress = computeProgress(stage);
+    return interpolateByProgress(seconds, doneSeconds * (1 / progress - 1), progress);
+  }
+
+  /** {@code specificEstimate} is extrapolated from the fraction {@code progress} of its work. */
+  private static double interpolateByProgress(
+      double generalEstimate, double specificEstimate, double progress) {
+    return generalEstimate
+        + Math.min(1, progress / CONCLUSIVE_PROGRESS) * (specificEstimate - generalEstimate);
   }
 
   /** Early work counts less, because it ran with cold code and caches. */
@@ -269,9 +286,19 @@ public final class RemainingWork {
     return (stage.completedTaskCount() + runningCount / 2.0) / stage.taskCount();
   }
 
-  private static double[] listSizes(StageInfo stage, double progress, double inputBytes) {
+  /**
+   * A stage has a fixed cost, and one for each partitioned input, which every task requests from
+   * every worker however small it is.
+   */
+  private static double[] listSizes(StatementInfo statement, StageInfo stage, double progress) {
+    long partitionedInputCount =
+        statement.stages().stream()
+            .filter(input ->
+                input.outputPartitionCount() > 1 && stage.inputStageIds().contains(input.stageId()))
+            .count();
     return Doubles.concat(
-        new double[] {progress, inputBytes}, listSizes(stage.plannedWork(), progress));
+        new double[] {progress, progress * (double) partitionedInputCount},
+        listSizes(stage.plannedWork(), progress));
   }
 
   private static double[] listSizes(PlannedWork work, double progress) {

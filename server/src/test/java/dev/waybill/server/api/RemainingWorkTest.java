@@ -8,6 +8,7 @@ import dev.waybill.coordinator.query.RunInfo;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -87,6 +88,36 @@ class RemainingWorkTest {
             RunInfo.class);
 
     assertThat(RemainingWork.estimateTime(run, null, SLOT_COUNT)).contains(Duration.ofSeconds(300));
+  }
+
+  /** The small stage's time is a fixed cost, which a million times as many rows do not multiply. */
+  @ParameterizedTest
+  @ValueSource(strings = {"BUCKET", "SHUFFLE", "FILL"})
+  void doesNotPriceAPhaseByItsFirstSmallStage(String phase) {
+    RunInfo run =
+        ApiJson.GSON.fromJson(
+            """
+            {submission_time: "1970-01-01T00:00:00Z", elapsed_time: 100, unfilled_value_count: %d, statements: [{
+              name: "q", planned_work: {}, state: "RUNNING", start_time: "1970-01-01T00:00:00Z", stages: [
+                {phase: "SCAN", input_stage_ids: [], planned_work: {value_count: 1e9, cost: 1e9}, task_count: 20,
+                  completed_task_count: 20, elapsed_millis: 100000, slot_seconds: {cpu: 1000}},
+                {phase: "%2$s", input_stage_ids: [], planned_work: {value_count: 1000, cost: 1000}, task_count: 1,
+                  completed_task_count: 1, elapsed_millis: 100000, slot_seconds: {cpu: 1}},
+                {phase: "%2$s", input_stage_ids: [], planned_work: {value_count: 1e9, cost: 1e9}, slot_seconds: {}}]}]}
+            """
+                .formatted(phase.equals("FILL") ? 1_000_000_000 : 0, phase),
+            RunInfo.class);
+
+    assertThat(RemainingWork.estimateTime(run, null, SLOT_COUNT).orElseThrow().toMillis() / 1e3)
+        .isCloseTo(100, withinPercentage(5));
+  }
+
+  @Test
+  void hasNoEstimateFromAThousandthOfTheRun() {
+    List<Statement> night = Collections.nCopies(500, new Statement(1, new PlannedWork(1, 0, 0)));
+
+    assertThat(RemainingWork.estimateTime(describeRun(night, 1), null, SLOT_COUNT)).isEmpty();
+    assertThat(RemainingWork.estimateTime(describeRun(night, 20), null, SLOT_COUNT)).isPresent();
   }
 
   @ParameterizedTest
@@ -186,13 +217,11 @@ class RemainingWorkTest {
       Statement statement, int stageId, double runningSeconds) {
     double seconds = Math.clamp(runningSeconds, 0, statement.stageSeconds());
     double progress = seconds / statement.stageSeconds();
-    long byteCount = Math.round(progress * statement.stageSeconds() * 1e6);
     Map<String, Object> json = new HashMap<>();
     json.put("stage_id", stageId);
     json.put("input_stage_ids", stageId == 0 ? List.of() : List.of(0));
     json.put("phase", stageId == 0 ? "SCAN" : "SHUFFLE");
-    json.put("planned_work", stageId == 0 ? statement.work() : PlannedWork.NONE);
-    json.put(stageId == 0 ? "output_bytes" : "shuffle_read_bytes", byteCount);
+    json.put("planned_work", statement.work());
     json.put("task_count", TASK_COUNT);
     json.put("completed_task_count", (int) (progress * TASK_COUNT));
     json.put("start_offset_millis", Math.round(stageId * statement.stageSeconds() * 1e3));
