@@ -233,7 +233,7 @@ public record StoredGroup(ObjectStore store, String name) {
   private long writeObject(String objectKey, ContentCache cache, List<CacheKey> keys)
       throws IOException {
     try (Closer closer = Closer.create();
-        ObjectWriter writer = store.createObject(objectKey)) {
+        ObjectWriter writer = store.createUnverifiedObject(objectKey)) {
       byte[] source = cache.readSourceUri(keys.getFirst()).getBytes(UTF_8);
       ByteBuffer footer = ByteBuffer.allocate(FIXED_FOOTER_BYTES + Long.BYTES * keys.size());
       footer.putInt(FORMAT_VERSION).putInt(source.length).putInt(computeChecksum(source));

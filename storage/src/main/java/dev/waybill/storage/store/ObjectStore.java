@@ -60,6 +60,14 @@ public interface ObjectStore {
   ObjectWriter createObject(String key);
 
   /**
+   * Like {@link #createObject}, for replaceable content whose readers verify its own checksums. The
+   * store need not verify the transfer.
+   */
+  default ObjectWriter createUnverifiedObject(String key) {
+    return createObject(key);
+  }
+
+  /**
    * Visits the objects at any depth below {@code directory} ("" for the root). A file system visits
    * them in the order of the UTF-8 bytes of their keys. A missing directory is empty.
    */

@@ -155,8 +155,7 @@ final class PresignedReads {
   }
 
   private SdkHttpRequest signRequest(ObjectName name, Duration validity) {
-    return presigners
-        .computeIfAbsent(getRegion(name), presignerFactory)
+    return getPresigner(name.bucket())
         .presignGetObject(presign ->
             presign
                 .signatureDuration(validity)
@@ -173,8 +172,10 @@ final class PresignedReads {
     }
   }
 
-  private Region getRegion(ObjectName name) {
-    return regionsByBucket.getOrDefault(name.bucket(), defaultRegion);
+  /** Returns the presigner for the region of {@code bucket}, as far as a read has found it. */
+  S3Presigner getPresigner(String bucket) {
+    return presigners.computeIfAbsent(
+        regionsByBucket.getOrDefault(bucket, defaultRegion), presignerFactory);
   }
 
   private static boolean tryReadBody(AbortableInputStream body, RangeRead read, long deadlineNanos)

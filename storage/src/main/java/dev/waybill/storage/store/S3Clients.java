@@ -1,5 +1,6 @@
 package dev.waybill.storage.store;
 
+import com.google.common.base.Suppliers;
 import dev.waybill.common.setting.SettingParsers;
 import java.net.URI;
 import java.time.Duration;
@@ -8,6 +9,7 @@ import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import software.amazon.awssdk.auth.credentials.DefaultCredentialsProvider;
 import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
 import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
@@ -25,8 +27,8 @@ import software.amazon.awssdk.services.s3.presigner.S3Presigner;
 final class S3Clients {
   static final String ATTEMPT_TIMEOUT_PROPERTY = "waybill.s3.attemptTimeout";
 
-  private static final Duration CONNECTION_TIMEOUT = Duration.ofSeconds(3);
-  private static final Duration SOCKET_TIMEOUT = Duration.ofSeconds(10);
+  static final Duration CONNECTION_TIMEOUT = Duration.ofSeconds(3);
+  static final Duration SOCKET_TIMEOUT = Duration.ofSeconds(10);
   private static final int MAX_CONNECTION_COUNT = 448;
   private static final int MAX_BULK_CONNECTION_COUNT = 256;
   static final int MAX_ATTEMPT_COUNT = 4;
@@ -36,6 +38,7 @@ final class S3Clients {
   private record Clients(
       S3Client client,
       PresignedReads presignedReads,
+      Supplier<PresignedWrites> presignedWrites,
       Semaphore bulkConnections,
       Map<String, S3Requests> requestsByBucket) {}
 
@@ -47,6 +50,10 @@ final class S3Clients {
 
   static PresignedReads getPresignedReads() {
     return getClients().presignedReads();
+  }
+
+  static PresignedWrites getPresignedWrites() {
+    return getClients().presignedWrites().get();
   }
 
   static S3Requests getRequests(String bucket) {
@@ -102,9 +109,11 @@ final class S3Clients {
           .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
           .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED);
     }
+    var reads = new PresignedReads(httpClient, region, presignerFactory, getAttemptTimeout());
     return new Clients(
         builder.build(),
-        new PresignedReads(httpClient, region, presignerFactory, getAttemptTimeout()),
+        reads,
+        Suppliers.memoize(() -> new PresignedWrites(reads::getPresigner, getAttemptTimeout())),
         new Semaphore(MAX_BULK_CONNECTION_COUNT, /* fair= */ true),
         new ConcurrentHashMap<>());
   }

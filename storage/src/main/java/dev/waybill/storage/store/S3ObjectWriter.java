@@ -14,7 +14,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.services.s3.model.CompletedPart;
+import software.amazon.awssdk.services.s3.model.PutObjectRequest;
 import software.amazon.awssdk.services.s3.model.UploadPartCopyRequest;
+import software.amazon.awssdk.services.s3.model.UploadPartRequest;
 
 /** Uploads a small object with one request, and a larger or abortable one part by part. */
 final class S3ObjectWriter extends ObjectWriter {
@@ -30,6 +32,7 @@ final class S3ObjectWriter extends ObjectWriter {
   private final String bucket;
   private final String key;
   private final @Nullable Consumer<String> uploadIdListener;
+  private final boolean isVerified;
   private final String writerId = UUID.randomUUID().toString();
   private final ByteOutput buffer = new ByteOutput();
   private final List<CompletableFuture<CompletedPart>> parts = new ArrayList<>();
@@ -37,7 +40,12 @@ final class S3ObjectWriter extends ObjectWriter {
   private long size;
 
   S3ObjectWriter(
-      S3Store store, String bucket, String key, @Nullable Consumer<String> uploadIdListener) {
+      S3Store store,
+      String bucket,
+      String key,
+      @Nullable Consumer<String> uploadIdListener,
+      boolean isVerified) {
+    this.isVerified = isVerified;
     this.store = store;
     this.bucket = bucket;
     this.key = key;
@@ -84,8 +92,14 @@ final class S3ObjectWriter extends ObjectWriter {
   @Override
   public ObjectInfo commit() {
     if (uploadId == null && uploadIdListener == null) {
+      PutObjectRequest request =
+          PutObjectRequest.builder().bucket(bucket).key(store.resolveKey(key)).build();
       return S3Store.describeObject(
-          key, size, store.putBytes(key, buffer.getArray(), buffer.getSize()));
+          key,
+          size,
+          findPresignedWrites()
+              .flatMap(writes -> writes.tryPutObject(request, buffer.getArray(), buffer.getSize()))
+              .orElseGet(() -> store.putBytes(key, buffer.getArray(), buffer.getSize())));
     }
     if (buffer.getSize() > 0 || parts.isEmpty()) {
       uploadPart();
@@ -203,23 +217,31 @@ final class S3ObjectWriter extends ObjectWriter {
     return parts.size() + 1;
   }
 
+  private Optional<PresignedWrites> findPresignedWrites() {
+    return isVerified ? Optional.empty() : Optional.of(S3Clients.getPresignedWrites());
+  }
+
   private void uploadPart() {
     int partNumber = startPart();
+    UploadPartRequest request =
+        UploadPartRequest.builder()
+            .bucket(bucket)
+            .key(store.resolveKey(key))
+            .uploadId(uploadId)
+            .partNumber(partNumber)
+            .build();
     String tag =
-        store
-            .sendRequest(
-                "write",
-                key,
-                client ->
-                    client.uploadPart(
-                        request ->
-                            request
-                                .bucket(bucket)
-                                .key(store.resolveKey(key))
-                                .uploadId(uploadId)
-                                .partNumber(partNumber),
-                        S3Store.createBody(buffer.getArray(), buffer.getSize())))
-            .eTag();
+        findPresignedWrites()
+            .flatMap(writes -> writes.tryUploadPart(request, buffer.getArray(), buffer.getSize()))
+            .orElseGet(() ->
+                store
+                    .sendRequest(
+                        "write",
+                        key,
+                        client ->
+                            client.uploadPart(
+                                request, S3Store.createBody(buffer.getArray(), buffer.getSize())))
+                    .eTag());
     parts.add(CompletableFuture.completedFuture(describePart(partNumber, tag)));
     buffer.setSize(0);
   }

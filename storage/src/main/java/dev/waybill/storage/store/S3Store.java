@@ -165,12 +165,17 @@ final class S3Store implements PagedStore, FencingStore {
 
   @Override
   public ObjectWriter createObject(String key) {
-    return new S3ObjectWriter(this, bucket, key, null);
+    return new S3ObjectWriter(this, bucket, key, null, /* isVerified= */ true);
+  }
+
+  @Override
+  public ObjectWriter createUnverifiedObject(String key) {
+    return new S3ObjectWriter(this, bucket, key, null, /* isVerified= */ false);
   }
 
   @Override
   public ObjectWriter createAbortableObject(String key, Consumer<String> uploadIdListener) {
-    return new S3ObjectWriter(this, bucket, key, uploadIdListener);
+    return new S3ObjectWriter(this, bucket, key, uploadIdListener, /* isVerified= */ true);
   }
 
   @Override

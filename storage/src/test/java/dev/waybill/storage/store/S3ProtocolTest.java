@@ -90,6 +90,30 @@ class S3ProtocolTest {
     assertThat(requests).singleElement().asString().contains("X-Amz-SignedHeaders=host&", "tag");
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {200, 403})
+  void writesWithPresignedUrlsUntilOneIsRefused(int presignedStatus) {
+    var signedCount = new AtomicInteger();
+    serve(exchange -> {
+      boolean isPresigned = !exchange.getRequestHeaders().containsKey("Authorization");
+      (isPresigned ? requestCount : signedCount).incrementAndGet();
+      exchange.getRequestBody().readAllBytes();
+      exchange.getResponseHeaders().add("ETag", "\"tag\"");
+      exchange.sendResponseHeaders(isPresigned ? presignedStatus : 200, -1);
+      exchange.close();
+    });
+
+    for (String key : List.of("first", "second")) {
+      try (ObjectWriter writer = ObjectStores.open("s3://bucket").createUnverifiedObject(key)) {
+        writer.write(FILE, 0, FILE.length);
+        assertThat(writer.commit()).isEqualTo(new ObjectInfo(key, FILE.length, "tag"));
+      }
+    }
+
+    assertThat(requestCount).hasValue(presignedStatus == 200 ? 2 : 1);
+    assertThat(signedCount).hasValue(presignedStatus == 200 ? 0 : 2);
+  }
+
   @Test
   void repeatsAnAttemptWhoseResponseTrickles() {
     System.setProperty(S3Clients.ATTEMPT_TIMEOUT_PROPERTY, "1s");

@@ -125,6 +125,21 @@ abstract class ObjectStoreContract {
   }
 
   @Test
+  void writesUnverifiedObjectsOfOneAndOfSeveralParts() {
+    for (int byteCount : new int[] {0, 1000, 9_000_000}) {
+      byte[] content = new byte[byteCount];
+      new SplittableRandom(1).nextBytes(content);
+      String key = "a b+c/" + byteCount;
+      try (ObjectWriter writer = store.createUnverifiedObject(key)) {
+        writer.write(content, 0, content.length);
+        assertThat(writer.commit()).isEqualTo(store.getObjectInfo(key));
+      }
+
+      assertThat(Arrays.mismatch(store.readObject(key).orElseThrow(), content)).isEqualTo(-1);
+    }
+  }
+
+  @Test
   void readsOnlyTheListedVersion() {
     store.putObject("data", new byte[] {1, 2, 3, 4});
     ObjectInfo listed = store.listObjects("").getFirst();

@@ -99,7 +99,7 @@ public final class OutputUploader {
             MAX_CHUNK_BYTES);
     int partitionCount = resolved.shuffle().getPartitionCount();
     List<OutputIndex.Entry> entries = new ArrayList<>();
-    try (ObjectWriter writer = store.createObject(key)) {
+    try (ObjectWriter writer = store.createUnverifiedObject(key)) {
       long offset = 0;
       long cursor = 0;
       for (int start = 0; start < partitionCount; ) {
