@@ -109,7 +109,7 @@ public final class BucketFills {
     this.stages = stages;
     log = new LayoutLog(context);
     pins = new BucketPins(log, workers);
-    storage = new LayoutStorage(context, workers, placement);
+    storage = new LayoutStorage(context, placement);
     sweeper = new LayoutSweeper(context);
     demands = new BucketDemands(log, placement);
   }
@@ -247,6 +247,7 @@ public final class BucketFills {
     SetMultimap<BucketLayout, Policy> policies = LayoutStorage.collectPolicies(readers);
     Set<BucketLayout> layouts = new LinkedHashSet<>(policies.keySet());
     placement.updateWorkers();
+    storage.updateReaders(readers);
     isOvercommitted = stages.disks.isOvercommitted();
     layouts.stream()
         .filter(layout -> storage.recordRead(layout, policies.get(layout), isOvercommitted))

@@ -2,15 +2,17 @@ package dev.waybill.coordinator.scheduler.execution;
 
 import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.SetMultimap;
+import com.google.common.collect.Sets;
 import dev.waybill.common.setting.QuerySettings;
 import dev.waybill.common.setting.QuerySettings.Policy;
-import dev.waybill.coordinator.planning.PlannedStage;
 import dev.waybill.coordinator.scheduler.context.SchedulerContext;
 import dev.waybill.coordinator.scheduler.worker.BucketPlacement;
-import dev.waybill.coordinator.scheduler.worker.WorkerRegistry;
 import dev.waybill.plan.bucket.BucketLayout;
+import dev.waybill.plan.node.BucketSource;
 import dev.waybill.storage.store.ObjectStores;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
@@ -20,19 +22,32 @@ import org.slf4j.LoggerFactory;
 final class LayoutStorage {
   private static final Logger LOGGER = LoggerFactory.getLogger(LayoutStorage.class);
 
-  /** How long queries are assumed to go on reading a layout. */
-  private static final double LAYOUT_LIFETIME_SECONDS = 1800;
+  /** How long queries are assumed to go on reading a layout, until one of them has ended. */
+  private static final double MAX_LIFETIME_SECONDS = 1800;
+
+  /** The buckets of a smaller drain are copied to their new owners, which moves far fewer bytes. */
+  private static final double MIN_DRAINING_SHARE = 0.25;
 
   private static final long READ_TIME_PRECISION_MILLIS = TimeUnit.HOURS.toMillis(1);
 
+  /** The readers of a layout since {@code startMillis}. */
+  private static final class Usage {
+    final long startMillis;
+    Set<QueryExecution> readers = Set.of();
+    int endedCount;
+
+    Usage(long startMillis) {
+      this.startMillis = startMillis;
+    }
+  }
+
+  private final Map<BucketLayout, Usage> usagesByLayout = new HashMap<>();
   private final SchedulerContext context;
-  private final WorkerRegistry workers;
   private final BucketPlacement placement;
   private final LayoutLog log;
 
-  LayoutStorage(SchedulerContext context, WorkerRegistry workers, BucketPlacement placement) {
+  LayoutStorage(SchedulerContext context, BucketPlacement placement) {
     this.context = context;
-    this.workers = workers;
     this.placement = placement;
     log = new LayoutLog(context);
   }
@@ -42,9 +57,7 @@ final class LayoutStorage {
     SetMultimap<BucketLayout, Policy> policies = LinkedHashMultimap.create();
     for (QueryExecution query : readers) {
       Policy policy = query.getPlan().settings().get(QuerySettings.REUSE_STORE_BUCKETS);
-      for (PlannedStage stage : query.getPlan().stages()) {
-        stage.bucketSources().forEach(source -> policies.put(source.layout(), policy));
-      }
+      listLayouts(query).forEach(layout -> policies.put(layout, policy));
     }
     return policies;
   }
@@ -74,14 +87,51 @@ final class LayoutStorage {
     return becomesStored;
   }
 
+  /** Records the running {@code readers}, from whose ends the lifetime of a layout is estimated. */
+  void updateReaders(List<QueryExecution> readers) {
+    SetMultimap<BucketLayout, QueryExecution> readersByLayout = LinkedHashMultimap.create();
+    for (QueryExecution query : readers) {
+      listLayouts(query).forEach(layout -> readersByLayout.put(layout, query));
+    }
+    usagesByLayout.keySet().retainAll(readersByLayout.keySet());
+    for (BucketLayout layout : readersByLayout.keySet()) {
+      Usage usage = usagesByLayout.computeIfAbsent(layout, _ -> new Usage(context.getTickMillis()));
+      usage.endedCount += Sets.difference(usage.readers, readersByLayout.get(layout)).size();
+      usage.readers = readersByLayout.get(layout);
+    }
+  }
+
+  private static List<BucketLayout> listLayouts(QueryExecution query) {
+    return query.getPlan().stages().stream()
+        .flatMap(stage -> stage.bucketSources().stream())
+        .map(BucketSource::layout)
+        .toList();
+  }
+
   /**
-   * An upload costs about as much as the scan after one loss (journal/stored-buckets.md). A
-   * directory is often on the workers' own disks, and ends with them.
+   * An upload costs about as much as the scan after one loss (journal/stored-buckets.md), so it
+   * requires one expected loss while the layout is read. A directory is often on the workers' own
+   * disks, and ends with them.
    */
   private boolean isWorthStoring(BucketLayout layout) {
     return ObjectStores.isRemote(context.environment.store().getUri())
-        && (workers.getLossesPerSecond() * LAYOUT_LIFETIME_SECONDS >= 1
-            || log.isHeldBy(
-                layout, id -> id > 0 && (placement.isLost(id) || placement.isDraining(id))));
+        && (placement.getCacheLossesPerSecond() * estimateRemainingSeconds(layout) >= 1
+            || log.getDistinctHolders(layout).stream()
+                .anyMatch(holders ->
+                    holders.selectBuckets(placement::isDraining).cardinality()
+                        >= MIN_DRAINING_SHARE * layout.bucketCount()));
+  }
+
+  /** Assumes that the running readers end at the mean rate of the earlier ones. */
+  private double estimateRemainingSeconds(BucketLayout layout) {
+    Usage usage = usagesByLayout.get(layout);
+    return usage == null || usage.endedCount == 0
+        ? MAX_LIFETIME_SECONDS
+        : Math.min(
+            MAX_LIFETIME_SECONDS,
+            (double) (context.getTickMillis() - usage.startMillis)
+                / 1000
+                * usage.readers.size()
+                / usage.endedCount);
   }
 }

@@ -1,5 +1,6 @@
 package dev.waybill.coordinator.scheduler.worker;
 
+import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import dev.waybill.coordinator.planning.TaskLayout;
 import dev.waybill.coordinator.scheduler.context.SchedulerContext;
@@ -7,6 +8,7 @@ import dev.waybill.coordinator.state.BucketHolders;
 import dev.waybill.coordinator.state.LoggedBuckets;
 import dev.waybill.plan.bucket.BucketLayout;
 import dev.waybill.plan.bucket.BucketRange;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -59,6 +61,7 @@ public final class BucketPlacement {
   private final WorkerPool pool;
   private final Map<Integer, BucketHolders> ownersByBucketCount = new HashMap<>();
   private final Map<Integer, BucketVacancies> vacanciesByBucketCount = new HashMap<>();
+  private final CacheLosses cacheLosses = new CacheLosses();
   private final Map<Long, Long> lastEligibleMillis = new HashMap<>();
   private Map<Long, WorkerState> workersByCacheId = Map.of();
 
@@ -188,6 +191,14 @@ public final class BucketPlacement {
     return peers;
   }
 
+  /** Returns the expected rate at which caches are lost or drained; see {@link CacheLosses}. */
+  public double getCacheLossesPerSecond() {
+    Duration lifetime = context.options.workerLifetime();
+    return Math.max(
+        lifetime == null ? 0 : 1000.0 * workersByCacheId.size() / (double) lifetime.toMillis(),
+        cacheLosses.estimateEventsPerSecond(context.getTickMillis()));
+  }
+
   public boolean hasEligibleWorker() {
     return pool.findLeastLoaded(null) != null;
   }
@@ -210,7 +221,12 @@ public final class BucketPlacement {
     }
     Sets.difference(previousWorkers.keySet(), workersByCacheId.keySet())
         .forEach(cacheId -> lossDeadlinesMillis.put(cacheId, nowMillis + restartTimeoutMillis));
-    lossDeadlinesMillis.values().removeIf(deadlineMillis -> deadlineMillis <= nowMillis);
+    Set<Long> lostIds =
+        Maps.filterValues(lossDeadlinesMillis, deadline -> deadline <= nowMillis).keySet();
+    Sets.union(lostIds, Sets.filter(workersByCacheId.keySet(), this::isDraining))
+        .forEach(cacheId -> cacheLosses.recordLoss(cacheId, nowMillis));
+    lostIds.clear();
+    cacheLosses.forgetLosses(id -> findHolder(id) != null && !isDraining(id), nowMillis);
     lastEligibleMillis.keySet().retainAll(workersByCacheId.keySet());
     workersByCacheId.keySet().stream()
         .filter(cacheId -> isEligible(cacheId) || !lastEligibleMillis.containsKey(cacheId))
