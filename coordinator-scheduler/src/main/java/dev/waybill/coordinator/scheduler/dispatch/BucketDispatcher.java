@@ -57,6 +57,7 @@ final class BucketDispatcher {
   private final List<Cycle> cycles = new ArrayList<>();
   private List<StageExecution> lastStages = List.of();
   private long lastRefreshMillis = -1;
+  private long lastSpreadMillis = -1;
 
   BucketDispatcher(SchedulerContext context, WorkerPool pool, TaskLauncher launcher) {
     this.context = context;
@@ -69,6 +70,11 @@ final class BucketDispatcher {
     refreshCycles(queries);
     // Cycles take turns, because the first one fills every queue.
     cycles.sort(Comparator.comparingLong(cycle -> cycle.ownership().lastLaunchNumber));
+    if (lastSpreadMillis != context.getTickMillis()) {
+      lastSpreadMillis = context.getTickMillis();
+      var spreader = new RepairSpreader(context, pool, launcher);
+      cycles.forEach(cycle -> spreader.spreadRepairs(cycle.pass().stages, cycle.ownership()));
+    }
     cycles.forEach(cycle -> launchTasks(cycle, WorkerPool::hasBucketCapacity));
     otherLauncher.run();
     cycles.forEach(cycle -> launchTasks(cycle, WorkerPool::hasQueueCapacity));
