@@ -26,6 +26,36 @@ final class SourceWaits {
   /** A blocked reader asks more often than this, so it was not blocked during a longer interval. */
   private static final long MAX_POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
+  /** The waits of one attempt. */
+  final class Policy implements SourceWaitPolicy {
+    private final LongSupplier cpuNanos;
+    private volatile long lastCallNanos = System.nanoTime() - MAX_POLL_INTERVAL_NANOS;
+    private long waitingNanos;
+    private long blockingNanos;
+
+    private Policy(LongSupplier cpuNanos) {
+      this.cpuNanos = cpuNanos;
+    }
+
+    @Override
+    public boolean allowsWait(int sourceWorkerId) {
+      awaitedWorkerIds.add(sourceWorkerId);
+      long nowNanos = System.nanoTime();
+      long intervalNanos = Math.min(MAX_POLL_INTERVAL_NANOS, nowNanos - lastCallNanos);
+      lastCallNanos = nowNanos;
+      waitingNanos += intervalNanos;
+      blockingNanos += isCoreBlocked.getAsBoolean() ? intervalNanos : 0;
+      long workNanos = cpuNanos.getAsLong();
+      return blockingNanos <= MIN_BLOCKING_NANOS + workNanos
+          && waitingNanos <= MIN_TIMEOUT_NANOS + workNanos;
+    }
+
+    /** May be called from any thread. */
+    boolean isWaiting() {
+      return System.nanoTime() - lastCallNanos < MAX_POLL_INTERVAL_NANOS;
+    }
+  }
+
   private final BooleanSupplier isCoreBlocked;
   private final Set<Integer> awaitedWorkerIds = ConcurrentHashMap.newKeySet();
 
@@ -37,25 +67,8 @@ final class SourceWaits {
   }
 
   /** Returns the policy of an attempt that has used the processor time {@code cpuNanos} so far. */
-  SourceWaitPolicy createPolicy(LongSupplier cpuNanos) {
-    return new SourceWaitPolicy() {
-      private long lastCallNanos = System.nanoTime();
-      private long waitingNanos;
-      private long blockingNanos;
-
-      @Override
-      public boolean allowsWait(int sourceWorkerId) {
-        awaitedWorkerIds.add(sourceWorkerId);
-        long nowNanos = System.nanoTime();
-        long intervalNanos = Math.min(MAX_POLL_INTERVAL_NANOS, nowNanos - lastCallNanos);
-        lastCallNanos = nowNanos;
-        waitingNanos += intervalNanos;
-        blockingNanos += isCoreBlocked.getAsBoolean() ? intervalNanos : 0;
-        long workNanos = cpuNanos.getAsLong();
-        return blockingNanos <= MIN_BLOCKING_NANOS + workNanos
-            && waitingNanos <= MIN_TIMEOUT_NANOS + workNanos;
-      }
-    };
+  Policy createPolicy(LongSupplier cpuNanos) {
+    return new Policy(cpuNanos);
   }
 
   /** Adds the sources that were awaited since the previous call to the unreachable ones. */

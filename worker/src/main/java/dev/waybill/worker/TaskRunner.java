@@ -99,8 +99,7 @@ final class TaskRunner implements WorkerBackend, AutoCloseable {
         new TaskThreads(
             threadCount,
             () -> pool.getReservedBytes() < pool.getLimitBytes() / SPARE_MEMORY_DIVISOR);
-    sourceWaits =
-        new SourceWaits(() -> attempts.size() > threadCount && threads.hasIdleSlotDuringWait());
+    sourceWaits = new SourceWaits(threads::isQueueBlockedDuringWait);
     outputUploader = new OutputUploader(environment.store(), shuffle, environment.uploader());
     uploadedOutputs = new UploadedOutputs(environment.store());
     shuffle.getSourceResolver().attachStore(uploadedOutputs::createSource);
@@ -329,27 +328,36 @@ final class TaskRunner implements WorkerBackend, AutoCloseable {
       RunningStage stage, TaskAssignment task, TaskInputReader inputs) {
     var attempt = new TaskAttempt(environment, stage, task, inputs);
     attempts.put(task.id(), attempt);
+    SourceWaits.Policy waitPolicy =
+        sourceWaits.createPolicy(
+            () -> attempt.measureProgress().map(TaskOutcome.Succeeded::cpuNanos).orElse(0L));
     return new TaskThreads.Task() {
       @Override
       public void run(boolean hasSlot) {
-        runAttempt(stage, task, attempt, hasSlot);
+        ScopedValue.where(SourceWaitPolicy.CURRENT, waitPolicy)
+            .run(() -> runAttempt(stage, task, attempt, hasSlot));
       }
 
       @Override
       public void preempt() {
         attempt.preempt();
       }
+
+      @Override
+      public StageId findStageId() {
+        return task.id().stageId();
+      }
+
+      @Override
+      public boolean awaitsLostSource() {
+        return waitPolicy.isWaiting();
+      }
     };
   }
 
   private void runAttempt(
       RunningStage stage, TaskAssignment task, TaskAttempt attempt, boolean hasSlot) {
-    SourceWaitPolicy waitPolicy =
-        sourceWaits.createPolicy(
-            () -> attempt.measureProgress().map(TaskOutcome.Succeeded::cpuNanos).orElse(0L));
-    TaskOutcome outcome =
-        ScopedValue.where(SourceWaitPolicy.CURRENT, waitPolicy)
-            .call(() -> attempt.runToCompletion(hasSlot));
+    TaskOutcome outcome = attempt.runToCompletion(hasSlot);
     attempts.remove(task.id());
     int longQueueSize =
         threadCount

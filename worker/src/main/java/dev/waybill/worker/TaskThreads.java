@@ -1,20 +1,25 @@
 package dev.waybill.worker;
 
+import com.google.common.collect.Iterables;
 import dev.waybill.common.thread.BlockingListener;
 import dev.waybill.common.thread.ThreadPools;
+import dev.waybill.metadata.StageId;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -29,7 +34,8 @@ import org.jspecify.annotations.Nullable;
  * <p>The queue of tasks that read buckets is long, so other tasks get most turns while both wait.
  *
  * <p>While a task waits for its input, another one starts on an additional thread, if memory
- * permits.
+ * permits. While a task waits for a lost source, no further task of its stage starts, and those
+ * that run leave their share of the additional threads to other stages.
  */
 final class TaskThreads {
 
@@ -47,6 +53,16 @@ final class TaskThreads {
 
     /** Makes the running task end soon. Must not block. */
     default void preempt() {}
+
+    /** The tasks of one stage read the same sources. */
+    default @Nullable StageId findStageId() {
+      return null;
+    }
+
+    /** Returns whether the running task waits for the replacement of a lost source. */
+    default boolean awaitsLostSource() {
+      return false;
+    }
   }
 
   private record RunningTask(String queryId, Task task, boolean hasSlot, long startNanos) {}
@@ -117,9 +133,27 @@ final class TaskThreads {
     return runningTasks.size() - waitingCount < slotCount;
   }
 
-  /** Returns whether a slot is idle once the calling task waits for input. */
-  synchronized boolean hasIdleSlotDuringWait() {
-    return runningTasks.size() - waitingCount <= slotCount;
+  /**
+   * Returns whether a slot is idle once the calling task waits for a lost source, although a queued
+   * task could use it.
+   */
+  synchronized boolean isQueueBlockedDuringWait() {
+    Predicate<Task> isStartable = createStallFilter().negate();
+    return runningTasks.size() - waitingCount <= slotCount
+        && Stream.concat(queuesByQueryId.values().stream(), bucketQueuesByQueryId.values().stream())
+            .flatMap(Deque::stream)
+            .anyMatch(isStartable);
+  }
+
+  /** Selects the tasks of the stages in which a running task waits for a lost source. */
+  private Predicate<Task> createStallFilter() {
+    Set<@Nullable StageId> stageIds = new HashSet<>();
+    for (RunningTask running : runningTasks) {
+      if (running.task().awaitsLostSource()) {
+        stageIds.add(running.task().findStageId());
+      }
+    }
+    return task -> stageIds.contains(task.findStageId());
   }
 
   private synchronized void startThreads() {
@@ -195,9 +229,12 @@ final class TaskThreads {
   }
 
   private synchronized @Nullable RunningTask takeNextTask() {
+    Predicate<Task> isStalled = createStallFilter();
+    long stalledCount = runningTasks.stream().map(RunningTask::task).filter(isStalled).count();
+    long replacedCount = Math.min(waitingCount, slotCount + stalledCount);
     boolean hasIdleCore =
         runningTasks.size() < slotCount
-            || (runningTasks.size() < slotCount + Math.min(waitingCount, slotCount)
+            || (runningTasks.size() < Math.min(getMaxThreadCount(), slotCount + replacedCount)
                 && hasSpareMemory.getAsBoolean());
     if (!hasIdleCore && !allowsAdditionalThread()) {
       return null;
@@ -207,7 +244,7 @@ final class TaskThreads {
     preemptingQueryId = null;
     for (Map<String, Deque<Task>> queues : kinds) {
       if (preferredId != null && queues.containsKey(preferredId)) {
-        return takeTask(queues, preferredId);
+        return takeTask(queues, preferredId, queues.get(preferredId).getFirst());
       }
     }
     boolean isLastThread = runningTasks.size() + 1 == getMaxThreadCount();
@@ -217,18 +254,22 @@ final class TaskThreads {
       for (String queryId : queues.keySet()) {
         if (hasIdleCore
             || (isIdle(queryId) && (!isLastThread || preemption.allowsPreemption(queryId)))) {
-          return takeTask(queues, queryId);
+          Task task = Iterables.find(queues.get(queryId), isStalled.negate()::test, null);
+          if (task != null) {
+            return takeTask(queues, queryId, task);
+          }
         }
       }
     }
     return null;
   }
 
-  private RunningTask takeTask(Map<String, Deque<Task>> queues, String queryId) {
+  private RunningTask takeTask(Map<String, Deque<Task>> queues, String queryId, Task task) {
     turnCount++;
     boolean hasSlot = runningTasks.stream().filter(RunningTask::hasSlot).count() < slotCount;
     Deque<Task> queue = Objects.requireNonNull(queues.remove(queryId));
-    runningTasks.add(new RunningTask(queryId, queue.removeFirst(), hasSlot, System.nanoTime()));
+    queue.remove(task);
+    runningTasks.add(new RunningTask(queryId, task, hasSlot, System.nanoTime()));
     if (!queue.isEmpty()) {
       queues.put(queryId, queue);
     }

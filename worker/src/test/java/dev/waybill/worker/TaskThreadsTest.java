@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.waybill.common.thread.BlockingListener;
 import dev.waybill.common.thread.TaskState;
+import dev.waybill.metadata.StageId;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
@@ -50,6 +51,41 @@ class TaskThreadsTest {
     assertThat(startedTasks).isEmpty();
     release.complete(null);
     assertThat(startedTasks.take()).isEqualTo("third");
+  }
+
+  @Test
+  void startsOtherStagesPastThoseThatWaitForALostSource() throws InterruptedException {
+    threads.submitTasks(
+        "query",
+        List.of(
+            createReader(1),
+            createReader(1),
+            createReader(2),
+            createReader(2),
+            createTask("repair")));
+
+    assertThat(List.of(startedTasks.take(), startedTasks.take(), startedTasks.take()))
+        .containsExactly("reader 1", "reader 2", "repair");
+    assertThat(threads.isQueueBlockedDuringWait()).isFalse();
+    assertThat(startedTasks).isEmpty();
+    release.complete(null);
+    assertThat(List.of(startedTasks.take(), startedTasks.take()))
+        .containsOnly("reader 1", "reader 2");
+  }
+
+  @Test
+  void reportsABlockedQueueWhenEveryThreadWaitsForALostSource() throws InterruptedException {
+    for (int stageIndex = 1; stageIndex <= 4; stageIndex++) {
+      threads.submitTasks("query", List.of(createReader(stageIndex)));
+      assertThat(startedTasks.take()).isEqualTo("reader " + stageIndex);
+    }
+    assertThat(threads.isQueueBlockedDuringWait()).isFalse();
+
+    threads.submitTasks("query", List.of(createTask("repair")));
+
+    assertThat(threads.isQueueBlockedDuringWait()).isTrue();
+    release.complete(null);
+    assertThat(startedTasks.take()).isEqualTo("repair");
   }
 
   @Test
@@ -111,6 +147,29 @@ class TaskThreadsTest {
     assertThat(List.of(startedTasks.take(), startedTasks.take()))
         .containsExactly("preempted d", "short");
     release.complete(null);
+  }
+
+  /** Returns a task that waits for a lost source until {@link #release} completes. */
+  private TaskThreads.Task createReader(long stageIndex) {
+    return new TaskThreads.Task() {
+      @Override
+      public void run(boolean hasSlot) {
+        startedTasks.add("reader " + stageIndex);
+        try (var _ = BlockingListener.startWaitFor(release, TaskState.NETWORK)) {
+          release.join();
+        }
+      }
+
+      @Override
+      public StageId findStageId() {
+        return new StageId(stageIndex);
+      }
+
+      @Override
+      public boolean awaitsLostSource() {
+        return !release.isDone();
+      }
+    };
   }
 
   private TaskThreads.Task createTask(String name) {

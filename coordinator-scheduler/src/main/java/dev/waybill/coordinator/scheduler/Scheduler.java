@@ -224,6 +224,7 @@ public final class Scheduler implements ConnectionListener {
     slowSources.onTick();
     dispatcher.onTick();
     suspectSources.onTick();
+    launcher.updateStalledAttempts(stages.getStages());
     outcomes.onTick();
     offloadCleaner.onTick();
     stages.uploads.onTick();

@@ -18,7 +18,7 @@ public final class SchedulerInvariants {
     for (WorkerState worker : scheduler.workers.getWorkers()) {
       long load = 0;
       for (Attempt attempt : scheduler.launcher.getAttempts(worker).values()) {
-        load += attempt.weight();
+        load += scheduler.launcher.getEffectiveWeight(attempt);
         attemptCount++;
       }
       require(load == worker.getLoad(), "a worker's load differs from the weight of its attempts");

@@ -333,13 +333,26 @@ final class NightWorker implements WorkerBackend {
     session.sendHeartbeat();
   }
 
-  /** While a task waits for a source, another one starts on an additional thread. */
+  /** While a task waits for a source, one of another stage starts on an additional thread. */
   private void startTasks() {
-    while (hasIdleCore() && runningIds.size() < 2 * slotCount && !queuedTasks.isEmpty()) {
-      Task task = queuedTasks.pollFirstEntry().getValue();
+    while (hasIdleCore() && runningIds.size() < slotCount + Math.max(3, slotCount + 1)) {
+      Task task = findStartableTask();
+      if (task == null) {
+        return;
+      }
+      queuedTasks.remove(task.assignment().id());
       runningTasks.put(task.assignment().id(), task);
       awaitSources(task, 0, 0);
     }
+  }
+
+  private Task findStartableTask() {
+    return queuedTasks.values().stream()
+        .filter(task ->
+            awaitedSourceIds.keySet().stream()
+                .noneMatch(id -> id.stageId().equals(task.context().stageId())))
+        .findFirst()
+        .orElse(null);
   }
 
   private boolean hasIdleCore() {
@@ -368,7 +381,7 @@ final class NightWorker implements WorkerBackend {
     process.schedule(
         POLL_INTERVAL_MILLIS,
         () -> {
-          boolean isBlocking = hasIdleCore() && runningIds.size() + queuedTasks.size() > slotCount;
+          boolean isBlocking = hasIdleCore() && findStartableTask() != null;
           awaitSources(
               task,
               waitingMillis + POLL_INTERVAL_MILLIS,

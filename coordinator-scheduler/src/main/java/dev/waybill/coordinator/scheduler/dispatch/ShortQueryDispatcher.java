@@ -154,7 +154,7 @@ public final class ShortQueryDispatcher {
         launcher.getAttempts(worker).values().stream()
             .takeWhile(
                 attempt -> context.getTickMillis() - attempt.launchMillis() >= LONG_ATTEMPT_MILLIS)
-            .mapToLong(Attempt::weight)
+            .mapToLong(launcher::getEffectiveWeight)
             .sum();
     return longLoad >= worker.entry.slotCount() * WorkerPool.SLOT_WEIGHT;
   }

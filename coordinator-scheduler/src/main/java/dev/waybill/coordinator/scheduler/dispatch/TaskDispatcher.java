@@ -112,7 +112,9 @@ public final class TaskDispatcher {
         iterator.remove();
         stage.tasks.resumeTask(taskIndex);
       } else if (worker != null && stage.isRunnable()) {
-        if (retry.isExclusive() ? worker.getLoad() == 0 : WorkerPool.hasQueueCapacity(worker)) {
+        if (retry.isExclusive()
+            ? worker.getAttemptCount() == 0 && worker != reservedWorker
+            : WorkerPool.hasQueueCapacity(worker)) {
           iterator.remove();
           launcher.launchTasks(
               stage,

@@ -3,6 +3,7 @@ package dev.waybill.coordinator.scheduler.stage;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Multiset;
+import com.google.common.collect.Sets;
 import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.error.WaybillException;
 import dev.waybill.coordinator.cluster.Metric;
@@ -27,13 +28,16 @@ import dev.waybill.protocol.message.TaskLaunch;
 import dev.waybill.protocol.message.TaskReport;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedMap;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.IntPredicate;
 import java.util.function.ToLongFunction;
@@ -69,6 +73,9 @@ public final class TaskLauncher {
   private final WorkerPool pool;
   private final Map<WorkerState, SequencedMap<AttemptId, Attempt>> attemptsByWorker =
       new HashMap<>();
+
+  /** The attempts that wait for a lost output. Their weight is not part of their worker's load. */
+  private final Set<Attempt> stalledAttempts = new LinkedHashSet<>();
 
   /** The query id of each launched attempt that may write a result file. */
   private final Multiset<String> resultAttemptQueryIds = HashMultiset.create();
@@ -106,6 +113,32 @@ public final class TaskLauncher {
                     attempt -> !attempt.stage().awaitsLostOutput(attempt.getTaskIndex(), worker))
                 .count()
             < worker.entry.slotCount();
+  }
+
+  /** Returns the weight that {@code attempt} adds to the load of its worker and of its pool. */
+  public long getEffectiveWeight(Attempt attempt) {
+    return stalledAttempts.contains(attempt) ? 0 : attempt.weight();
+  }
+
+  /**
+   * Frees the queue space of the attempts of {@code stages} that wait for a lost output, so that
+   * their workers receive other tasks, and takes it back from those that can continue.
+   */
+  public void updateStalledAttempts(Collection<StageExecution> stages) {
+    Set<Attempt> currentAttempts = new LinkedHashSet<>();
+    for (StageExecution stage : stages) {
+      if (stage.tasks.getRunningCount() > 0 && !stage.isRunnable()) {
+        stage.tasks.getAttempts().stream()
+            .filter(attempt ->
+                !attempt.isExclusive()
+                    && stage.awaitsLostOutput(attempt.getTaskIndex(), attempt.worker()))
+            .forEach(currentAttempts::add);
+      }
+    }
+    Sets.difference(stalledAttempts, currentAttempts).forEach(attempt -> addWeight(attempt, 1));
+    Sets.difference(currentAttempts, stalledAttempts).forEach(attempt -> addWeight(attempt, -1));
+    stalledAttempts.clear();
+    stalledAttempts.addAll(currentAttempts);
   }
 
   /**
@@ -228,8 +261,10 @@ public final class TaskLauncher {
     if (progress != null) {
       workListener.onAborted(attempt, progress);
     }
-    shares.addLoad(attempt, -1);
-    addLoad(attempt.stage(), attempt.worker(), -1, -attempt.weight());
+    if (!stalledAttempts.remove(attempt)) {
+      addWeight(attempt, -1);
+    }
+    pool.addLoad(attempt.worker(), -1, 0);
   }
 
   /** Cancels an attempt that has not started, which the stage's counters then omit. */
@@ -279,6 +314,11 @@ public final class TaskLauncher {
     }
     return new FetchRange(
         layout.getInput(firstIndex).partitionStart(), layout.getInput(lastIndex).partitionEnd());
+  }
+
+  private void addWeight(Attempt attempt, int sign) {
+    shares.addLoad(attempt, sign);
+    addLoad(attempt.stage(), attempt.worker(), 0, sign * attempt.weight());
   }
 
   private void addLoad(StageExecution stage, WorkerState worker, int attemptCount, long weight) {
