@@ -36,6 +36,21 @@ class LaggingWorkerTest {
   }
 
   @Test
+  void excludesNoNewWorkerWhileItCompilesItsCode() {
+    addWorkers(16);
+    SimulatedClient scan = submitScan(100);
+    cluster.events.runFor(20_000);
+
+    SimulatedWorker newWorker = cluster.addWorker(1);
+    newWorker.slowdownFactor = 5;
+    cluster.events.runFor(25_000);
+    newWorker.slowdownFactor = 1;
+
+    cluster.awaitSuccess(scan);
+    assertThat(cluster.getMetric(Metric.WORKERS_QUARANTINED)).isZero();
+  }
+
+  @Test
   void excludesNoWorkerForTasksWithFrequentKeys() {
     addWorkers(32);
     var random = new Random(1);

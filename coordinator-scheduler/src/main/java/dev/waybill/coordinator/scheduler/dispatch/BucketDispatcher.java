@@ -1,28 +1,22 @@
 package dev.waybill.coordinator.scheduler.dispatch;
 
 import dev.waybill.coordinator.cluster.Metric;
-import dev.waybill.coordinator.planning.CacheLayout;
 import dev.waybill.coordinator.scheduler.context.SchedulerContext;
 import dev.waybill.coordinator.scheduler.dispatch.BucketOwnership.Owner;
 import dev.waybill.coordinator.scheduler.execution.QueryExecution;
-import dev.waybill.coordinator.scheduler.stage.Attempt;
 import dev.waybill.coordinator.scheduler.stage.StageExecution;
 import dev.waybill.coordinator.scheduler.stage.TaskLauncher;
 import dev.waybill.coordinator.scheduler.worker.WorkerPool;
-import dev.waybill.coordinator.scheduler.worker.WorkerSpeeds;
 import dev.waybill.coordinator.scheduler.worker.WorkerState;
-import dev.waybill.protocol.message.TaskReport;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.Deque;
-import java.util.DoubleSummaryStatistics;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.WeakHashMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -52,8 +46,6 @@ final class BucketDispatcher {
   private final WorkerPool pool;
   private final TaskLauncher launcher;
   private final Map<Integer, BucketOwnership> ownerships = new HashMap<>();
-  private final Map<StageExecution, DoubleSummaryStatistics> nanosPerBucketByStage =
-      new WeakHashMap<>();
   private final List<Cycle> cycles = new ArrayList<>();
   private List<StageExecution> lastStages = List.of();
   private long lastRefreshMillis = -1;
@@ -84,24 +76,6 @@ final class BucketDispatcher {
   @Nullable WorkerState findOwner(StageExecution stage, int taskIndex) {
     return pool.findCacheOwner(
         launcher.placement.getOwners(stage.layout.getTaskCount()).getCacheId(taskIndex));
-  }
-
-  /** Measures the worker's speed, if the attempt has read or built buckets. */
-  void onAttemptSucceeded(Attempt attempt, TaskReport.Success success) {
-    StageExecution stage = attempt.stage();
-    int bucketCount =
-        stage.layout instanceof CacheLayout(var output, var isCopy) && !isCopy
-            ? output.ranges().get(attempt.getTaskIndex()).range().getBucketCount()
-            : stage.plan.readsBuckets() ? 1 : 0;
-    if (bucketCount == 0) {
-      return;
-    }
-    double nanos = WorkerSpeeds.getBusyNanos(success);
-    DoubleSummaryStatistics nanosPerBucket =
-        nanosPerBucketByStage.computeIfAbsent(stage, _ -> new DoubleSummaryStatistics());
-    nanosPerBucket.accept(nanos / bucketCount);
-    launcher.placement.speeds.recordTask(
-        attempt.worker(), nanosPerBucket.getAverage() * bucketCount, nanos);
   }
 
   /** Collects the pending tasks once per tick, and when a stage becomes runnable. */

@@ -36,6 +36,7 @@ public final class TaskDispatcher {
   private final SchedulingPolicy policy;
   private final BucketDispatcher buckets;
   private final LaggingWorkers laggingWorkers;
+  private final SpeedSampler speedSampler;
   private final TreeSet<Retry> retries =
       new TreeSet<>(Comparator.comparingLong(Retry::dueMillis).thenComparingLong(Retry::sequence));
   private long retryCount;
@@ -51,7 +52,8 @@ public final class TaskDispatcher {
     this.launcher = launcher;
     this.balancer = balancer;
     buckets = new BucketDispatcher(context, pool, launcher);
-    laggingWorkers = new LaggingWorkers(context, workers);
+    laggingWorkers = new LaggingWorkers(context, workers, launcher.placement.speeds);
+    speedSampler = new SpeedSampler(launcher.placement.speeds);
     policy = new SchedulingPolicy(context.options.fairSharePercent(), workers::getLossesPerSecond);
   }
 
@@ -66,8 +68,9 @@ public final class TaskDispatcher {
   }
 
   void onAttemptSucceeded(Attempt attempt, TaskReport.Success success) {
-    buckets.onAttemptSucceeded(attempt, success);
-    laggingWorkers.recordSuccess(attempt, success);
+    if (!attempt.worker().hasExclusion(WorkerState.Exclusion.LAGGING, context.getTickMillis())) {
+      speedSampler.recordSuccess(attempt, success);
+    }
     WorkerPool.recordSuccess(attempt.worker());
   }
 

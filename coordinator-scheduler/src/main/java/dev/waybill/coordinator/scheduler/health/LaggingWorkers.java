@@ -1,15 +1,10 @@
 package dev.waybill.coordinator.scheduler.health;
 
-import dev.waybill.coordinator.planning.CacheLayout;
 import dev.waybill.coordinator.scheduler.context.SchedulerContext;
-import dev.waybill.coordinator.scheduler.stage.Attempt;
-import dev.waybill.coordinator.scheduler.stage.StageCounters;
-import dev.waybill.coordinator.scheduler.stage.StageExecution;
 import dev.waybill.coordinator.scheduler.worker.WorkerRegistry;
 import dev.waybill.coordinator.scheduler.worker.WorkerSpeeds;
 import dev.waybill.coordinator.scheduler.worker.WorkerState;
 import dev.waybill.coordinator.scheduler.worker.WorkerState.Exclusion;
-import dev.waybill.protocol.message.TaskReport;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -37,82 +32,21 @@ public final class LaggingWorkers {
   private static final long MAX_EXCLUSION_MILLIS = 1_920_000;
   private static final int EXCLUSION_GROWTH_FACTOR = 4;
   private static final long REVISION_INTERVAL_MILLIS = 2000;
-  private static final int MIN_COMPARED_TASK_COUNT = 4;
-
-  /** The limits keep one task with a frequent key from deciding an estimate. */
-  private static final double MAX_TASK_RATIO = 8;
-
-  private static final double MAX_TASK_NANOS = 3e9;
-
-  /** The task time per slot from which an estimate is used. */
-  private static final double MIN_EVIDENCE_NANOS = 12e9;
-
-  /**
-   * The weight of a task falls to 1/e after further tasks that are expected to take this long per
-   * slot.
-   */
-  private static final double DECAY_NANOS = 20e9;
-
-  /** The weighted geometric mean of a worker's task times, relative to the expected ones. */
-  private static final class Estimate {
-    double evidenceNanos;
-    double weightNanos;
-    double weightedLogSum;
-    long exclusionMillis;
-
-    double getRatio() {
-      return Math.exp(weightedLogSum / weightNanos);
-    }
-  }
-
-  private static final class StageTotals {
-    long taskCount;
-    double nanos;
-    double size;
-  }
 
   private final SchedulerContext context;
   private final WorkerRegistry workers;
-  private final Map<WorkerState, Estimate> estimates = new WeakHashMap<>();
-  private final Map<StageExecution, StageTotals> totalsByStage = new WeakHashMap<>();
+  private final WorkerSpeeds speeds;
+  private final Map<WorkerState, Long> exclusionMillisByWorker = new WeakHashMap<>();
 
-  public LaggingWorkers(SchedulerContext context, WorkerRegistry workers) {
+  public LaggingWorkers(SchedulerContext context, WorkerRegistry workers, WorkerSpeeds speeds) {
     this.context = context;
     this.workers = workers;
-  }
-
-  /** Compares the time of an attempt with that of its stage's other tasks, per input byte. */
-  public void recordSuccess(Attempt attempt, TaskReport.Success success) {
-    StageExecution stage = attempt.stage();
-    double nanos = WorkerSpeeds.getBusyNanos(success);
-    if (nanos <= 0
-        || (stage.layout instanceof CacheLayout layout && layout.isCopy())
-        || attempt.worker().hasExclusion(Exclusion.LAGGING, context.getTickMillis())) {
-      return;
-    }
-    // Buckets are equal, but the first task of a shared fetch reports the bytes of all.
-    double size = stage.plan.readsBuckets() ? 1 : Math.max(1, StageCounters.getInputBytes(success));
-    StageTotals totals = totalsByStage.computeIfAbsent(stage, _ -> new StageTotals());
-    if (totals.taskCount++ >= MIN_COMPARED_TASK_COUNT) {
-      recordTask(attempt.worker(), totals.nanos / totals.size * size, nanos);
-    }
-    totals.nanos += nanos;
-    totals.size += size;
-  }
-
-  private void recordTask(WorkerState worker, double expectedNanos, double actualNanos) {
-    Estimate estimate = getEstimate(worker);
-    int slotCount = worker.entry.slotCount();
-    estimate.evidenceNanos += Math.min(actualNanos, MAX_TASK_NANOS) / slotCount;
-    double weightNanos = Math.min(expectedNanos, MAX_TASK_NANOS) / slotCount;
-    double decay = Math.exp(-weightNanos / DECAY_NANOS);
-    double ratio = Math.clamp(actualNanos / expectedNanos, 1 / MAX_TASK_RATIO, MAX_TASK_RATIO);
-    estimate.weightNanos = decay * estimate.weightNanos + weightNanos;
-    estimate.weightedLogSum = decay * estimate.weightedLogSum + weightNanos * Math.log(ratio);
+    this.speeds = speeds;
   }
 
   /**
-   * Excludes the slowest workers, and returns those that this call has excluded.
+   * Revises the speeds, excludes the slowest workers, and returns those that this call has
+   * excluded.
    *
    * @param spareDiskShare the fraction of all disks that the buckets do not need
    */
@@ -120,6 +54,7 @@ public final class LaggingWorkers {
     if (context.getTickMillis() % REVISION_INTERVAL_MILLIS != 0) {
       return List.of();
     }
+    speeds.reviseSpeeds(workers.getWorkers());
     int workerCount = workers.getWorkers().size();
     int maxCount =
         Math.min(workerCount / WORKERS_PER_EXCLUSION, (int) (spareDiskShare * workerCount));
@@ -128,17 +63,13 @@ public final class LaggingWorkers {
     lagging.stream().skip(maxCount).forEach(this::readmitWorker);
     List<WorkerState> measured =
         workers.getWorkers().stream()
-            .filter(worker -> getEstimate(worker).evidenceNanos >= MIN_EVIDENCE_NANOS)
-            .sorted(Comparator.comparingDouble(worker -> -getEstimate(worker).getRatio()))
+            .filter(worker -> speeds.findSlowdown(worker).isPresent())
+            .sorted(Comparator.comparingDouble(worker -> -getSlowdown(worker)))
             .toList();
-    if (2 * measured.size() <= workerCount) {
-      return List.of();
-    }
-    double medianRatio = getEstimate(measured.get(measured.size() / 2)).getRatio();
     int remainingCount = maxCount - lagging.size();
     List<WorkerState> excluded = new ArrayList<>();
     for (WorkerState worker : measured) {
-      double slowdown = getEstimate(worker).getRatio() / medianRatio;
+      double slowdown = getSlowdown(worker);
       if (worker.isLagging && slowdown < RECOVERED_SLOWDOWN) {
         readmitWorker(worker);
       } else if (worker.isLagging || (slowdown >= MIN_SLOWDOWN && remainingCount-- > 0)) {
@@ -149,24 +80,24 @@ public final class LaggingWorkers {
     return excluded;
   }
 
+  private double getSlowdown(WorkerState worker) {
+    return speeds.findSlowdown(worker).orElseThrow();
+  }
+
   private void excludeWorker(WorkerState worker) {
-    var estimate = new Estimate();
-    estimate.exclusionMillis =
-        Math.clamp(
-            worker.isLagging ? EXCLUSION_GROWTH_FACTOR * getEstimate(worker).exclusionMillis : 0,
+    long durationMillis =
+        exclusionMillisByWorker.merge(
+            worker,
             MIN_EXCLUSION_MILLIS,
-            MAX_EXCLUSION_MILLIS);
-    estimates.put(worker, estimate);
+            (previous, _) -> Math.min(MAX_EXCLUSION_MILLIS, EXCLUSION_GROWTH_FACTOR * previous));
+    speeds.resetEstimate(worker);
     worker.isLagging = true;
-    workers.quarantineWorker(worker, Exclusion.LAGGING, estimate.exclusionMillis);
+    workers.quarantineWorker(worker, Exclusion.LAGGING, durationMillis);
   }
 
   private void readmitWorker(WorkerState worker) {
+    exclusionMillisByWorker.remove(worker);
     worker.isLagging = false;
     workers.excludeWorker(worker, Exclusion.LAGGING, 0);
-  }
-
-  private Estimate getEstimate(WorkerState worker) {
-    return estimates.computeIfAbsent(worker, _ -> new Estimate());
   }
 }

@@ -241,7 +241,6 @@ public final class BucketPlacement {
    */
   public void updateOwners(Set<Integer> bucketCounts, long layoutBytes, boolean areStored) {
     if (!bucketCounts.isEmpty()) {
-      speeds.reviseSpeeds(context.getTickMillis());
       readDisks(layoutBytes);
       areLayoutsStored = areStored;
       restartTimeoutMillis =

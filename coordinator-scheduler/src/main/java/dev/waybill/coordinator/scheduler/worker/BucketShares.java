@@ -22,6 +22,7 @@ final class BucketShares {
   /** A cache takes buckets from others if it has less than this fraction of its share. */
   private static final double MIN_SHARE_RATIO = 0.6;
 
+  private static final int MIN_PARTS_PER_SHARE = 3;
   private static final int MAX_PARTS_PER_SHARE = 8;
 
   /** The tasks of a shorter range fetch one by one, which is costly with this many sources. */
@@ -48,7 +49,7 @@ final class BucketShares {
     meanShare = (double) bucketCount / weights.size();
     int sharedLength =
         weights.size() >= MANY_SOURCES_COUNT
-            ? Math.min(SHARED_FETCH_LENGTH, (int) meanShare / SHARED_FETCH_LENGTH)
+            ? Math.min(SHARED_FETCH_LENGTH, (int) meanShare / MIN_PARTS_PER_SHARE)
             : 0;
     minPartLength = Math.max(Math.max(1, sharedLength), (int) meanShare / MAX_PARTS_PER_SHARE);
   }

@@ -47,7 +47,6 @@ final class PlacementIds {
 
   private long chooseId(WorkerState worker) {
     if (!vacantIds.isEmpty()) {
-      worker.isReplacement = true;
       return vacantIds.pollLastEntry().getValue();
     }
     // A cache may return after its replacement has taken its id.

@@ -73,9 +73,6 @@ public final class WorkerState {
   /** See {@link PlacementIds}. */
   long placementId;
 
-  /** Whether it has the placement id of a worker that has left. */
-  boolean isReplacement;
-
   private int attemptCount;
   private long load;
 
