@@ -16,11 +16,11 @@ start_job() { # NAME COMMAND...
   ((processor_count >= 8)) || wait $! || true
 }
 
-run_tests() { # FORK_COUNT MODULES CLASS_PATTERN
+run_tests() { # FORK_COUNT MODULES CLASS_PATTERN [MAVEN_OPTION...]
   # The compile phase only lets Maven find the classes of the other modules.
   # The static checks are one chain of modules, so they have the higher priority.
   nice -n 5 "${maven[@]}" -Dquick -T4 --fail-at-end --projects "$2" --also-make -Dmaven.main.skip -Dmaven.resources.skip -Dmdep.skip \
-    -Dprotobuf.skip "-DforkCount=$1" "-Dtest=$3" "-DtempDir=surefire-$BASHPID" -Dmaven.test.redirectTestOutputToFile compile surefire:test
+    -Dprotobuf.skip "-DforkCount=$1" "-Dtest=$3" "-DtempDir=surefire-$BASHPID" -Dmaven.test.redirectTestOutputToFile "${@:4}" compile surefire:test
 }
 
 # The first call installs Maven. The static checks are the longest job, and need no build.
@@ -33,7 +33,14 @@ wait $! || [ "${CI-}" != true ]
 # This test waits for two minutes, so it must not start last.
 start_job long-call-test run_tests 1 testing FlightLongCallTest
 start_job cluster-tests run_tests $(((processor_count * 3 + 3) / 4)) testing 'dev/waybill/testing/**/*Test,!FlightLongCallTest,DelayedDeletionTest,RandomOutputTest,StoredResultTest'
-start_job coordinator-tests run_tests $(((processor_count + 5) / 6)) coordinator 'dev/waybill/coordinator/**/*Test'
+# The simulations share one JVM, which compiles the scheduler once. WorkerChurnTest measures the heap, so it runs in another.
+simulation_thread_count=$(((processor_count + 5) / 6))
+start_job simulations run_tests 1 coordinator 'dev/waybill/coordinator/simulation/*Test,!WorkerChurnTest' \
+  "-Dtest.jit.options=-XX:ActiveProcessorCount=8 -Xmx$((2 * simulation_thread_count))g" \
+  -Djunit.jupiter.execution.parallel.{enabled=true,mode.classes.default=concurrent,config.strategy=fixed} \
+  "-Djunit.jupiter.execution.parallel.config.fixed.parallelism=$simulation_thread_count"
+start_job coordinator-tests run_tests $(((processor_count + 15) / 16)) coordinator \
+  '%regex[dev/waybill/coordinator/(?!simulation/).*Test.class],WorkerChurnTest'
 start_job unit-tests run_tests $(((processor_count + 15) / 16)) '!testing' '**/*Test,!dev/waybill/coordinator/**'
 [ ! -d .tools/ruff ] || start_job python-checks testing/check-python.sh
 
