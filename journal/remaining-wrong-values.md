@@ -12,14 +12,11 @@ but then refuses the ordinary one, which the second column names.
 | An expired append of `9b8502f` | A new run id. The tombstone has no run key | [Tombstone](bugs/expired-version-1-append-repeats.md) |
 | A dropped fence table | A valid request for the new table. The catalog, not Waybill, applies the delayed request | [Tombstones](bugs/dropped-tombstone-admits-a-delayed-rename.md) |
 | A lost run id after a restore | A new run id. Neither the store nor the table has the lost ones, so whatever event lets new ids write again admits them too. That event is now any write; a stricter one would only delay it | [History gaps](bugs/idle-backup-repeats-later-runs.md) |
-| A retried rerun after its input files were rewritten | Late data in the rewritten files. Only the rows, which the run did not keep, would separate them | [Reruns](rerun-as-written.md#only-other-rows-begin-a-new-rerun) |
 | A restored `CREATE` of a dropped REST table | The same statement after a failover | [Rejected designs](bugs/restore-recreates-dropped-table.md) |
-
-The retried rerun is the one case that more stored data could decide: a digest of each input's rows. That needs a further scan of every input in every rerun,
-before the first write, and was not built.
 
 ## Fixed
 
+- **A retried rerun appended again after its input was rewritten with equal rows.** It was the one case that more stored data could decide, and [row digests](row-digests.md) now do.
 - **With `basePath`, the path `k=1` also read `k=01`,** because it became a condition on the partition value. The paths now filter the listing of the base
   directory, so types are also inferred from only their files. A union of one read per path was rejected: each would infer its own partition types. `SparkConnectTest`.
 - **The metrics of `observe` could describe other rows than the action,** because they were a statement with its own seed, time and snapshot. Both now read

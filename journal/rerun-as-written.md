@@ -63,8 +63,8 @@ Three more duplicates had one cause: the comparison took any difference of an in
 | An unread column is renamed or dropped | The history is followed through every `ALTER TABLE`. The rows differ only if a name now has another field id |
 | `VACUUM` expires the history of that maintenance (found while reading the code) | The input cannot be compared, so the retry is refused instead of appending |
 
-An input's id now has its snapshot, so another engine's compaction of a REST table is followed too. Other rewrites of equal rows still count as changes: those of
-plain files, of a table that is read by its path, and a compaction after a load into other partitions. The first cannot be recognized without reading the rows.
+An input's id now has its snapshot, so another engine's compaction of a REST table is followed too. Other rewrites of equal rows, such as those of
+plain files, cannot be recognized without [reading the rows](row-digests.md).
 
 **A refusal after a committed append.** The advance check now also covers parallel files, directories, the earlier partitions of a dynamic overwrite, and
 statements that cannot be planned yet, which may change any file. Refusing every dynamic overwrite of a table with later nights would have been exact, and

@@ -3,6 +3,7 @@ package dev.waybill.coordinator.planning;
 import com.google.protobuf.ByteString;
 import dev.waybill.coordinator.access.Rights;
 import dev.waybill.coordinator.record.CatalogEntry;
+import dev.waybill.coordinator.record.QuerySummary;
 import dev.waybill.coordinator.record.Submission;
 import dev.waybill.coordinator.state.Catalog;
 import dev.waybill.coordinator.write.MaintenanceSnapshots;
@@ -59,6 +60,27 @@ public interface Planner {
    */
   default void verifyPossibleRowChanges(
       Submission submission, SnapshotSet snapshots, Catalog catalog) {}
+
+  /**
+   * Plans the query of the digests of the rows that the write {@code submission} reads from these
+   * inputs.
+   */
+  default ExecutablePlan planRowDigests(
+      Submission submission,
+      SnapshotSet snapshots,
+      Catalog catalog,
+      ClusterShape shape,
+      Set<String> inputNames) {
+    throw new UnsupportedOperationException("This planner creates no table writes");
+  }
+
+  /**
+   * Returns the digests by input name, given the finished {@code query} of {@link #planRowDigests}.
+   * It blocks.
+   */
+  default Map<String, String> readRowDigests(QuerySummary query, Set<String> inputNames) {
+    throw new UnsupportedOperationException("This planner creates no table writes");
+  }
 
   /** Returns the buckets that would make {@code plan} cheaper. */
   default QueryDemands findDemands(ExecutablePlan plan, ClusterShape shape) {

@@ -75,13 +75,13 @@ final class ReadDigests {
     return uris;
   }
 
-  private static PlanNode normalizePlan(AnalyzedStatement.Query query, QuerySettings settings) {
+  static PlanNode normalizePlan(AnalyzedStatement.Query query, QuerySettings settings) {
     return PlanningBudget.runWithBudget(
         () -> LogicalOptimizer.createNormalizedPlan(query.root(), query.tables(), settings));
   }
 
   /** Visits each scan with the conditions of the filters directly above it. */
-  private static void visitScans(
+  static void visitScans(
       PlanNode node, List<Expression> conjuncts, BiConsumer<Scan, List<Expression>> visitor) {
     if (node instanceof Scan scan) {
       visitor.accept(scan, conjuncts);

@@ -11,6 +11,7 @@ import dev.waybill.coordinator.access.Privilege;
 import dev.waybill.coordinator.access.Rights;
 import dev.waybill.coordinator.query.TableInfo;
 import dev.waybill.coordinator.record.CatalogEntry;
+import dev.waybill.coordinator.record.QuerySummary;
 import dev.waybill.coordinator.record.Submission;
 import dev.waybill.coordinator.state.Catalog;
 import dev.waybill.coordinator.write.IcebergCommitter;
@@ -412,6 +413,40 @@ public final class SqlPlanner implements Planner {
     TargetTable target = tables.loadTarget(name).orElseThrow();
     LaterWrites.of(target, submission, catalog.entries().get(name))
         .verifyPossibleRowChanges(target, changeableUris, mayInsertRows);
+  }
+
+  @Override
+  public ExecutablePlan planRowDigests(
+      Submission submission,
+      SnapshotSet snapshots,
+      Catalog catalog,
+      ClusterShape shape,
+      Set<String> inputNames) {
+    var settings = new QuerySettings(submission.getSettingsMap());
+    QueryCatalog tables = openCatalog(submission, snapshots, catalog);
+    var effect =
+        new StatementEffect(
+            analyzeStatement(submission, tables, catalog), submission, tables, catalog);
+    AnalyzedStatement.Query query =
+        RowDigestQueries.createQuery(
+            Objects.requireNonNull(effect.findQuery()), inputNames, settings);
+    return createQueryPlan(
+        query,
+        new StageOutput.Result(query.fields()),
+        settings,
+        shape,
+        List.of(),
+        DependencySharing.NONE);
+  }
+
+  @Override
+  public Map<String, String> readRowDigests(QuerySummary query, Set<String> inputNames) {
+    String directory = StoreKeys.getResultDirectory(query.getSubmission().getQueryId());
+    return RowDigestQueries.readDigests(
+        query.getResult().getFilesList().stream()
+            .map(file -> store.resolveUri(directory + "/" + file.getName()))
+            .toList(),
+        inputNames);
   }
 
   private ExecutablePlan createQueryPlan(

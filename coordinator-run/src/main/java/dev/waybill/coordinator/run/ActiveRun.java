@@ -27,6 +27,7 @@ final class ActiveRun {
   final SharedPass pass;
   final CommittedWrites commits = new CommittedWrites();
   final Version1Queries version1Queries;
+  final InputRowDigests rowDigests;
   final long sizeBytes;
   final boolean isRerun;
 
@@ -49,10 +50,12 @@ final class ActiveRun {
       LoggedRun logged,
       StatementPlanner planner,
       Version1Queries version1Queries,
+      InputRowDigests rowDigests,
       Function<ActiveRun, SharingPlanner> sharingFactory) {
     this.logged = logged;
     this.planner = planner;
     this.version1Queries = version1Queries;
+    this.rowDigests = rowDigests;
     pass = planner.offers.pass;
     sizeBytes = RunRecords.computeSize(logged.getRecord());
     statements =

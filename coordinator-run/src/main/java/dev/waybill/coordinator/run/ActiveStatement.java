@@ -3,6 +3,7 @@ package dev.waybill.coordinator.run;
 import dev.waybill.common.id.Principal;
 import dev.waybill.common.id.QueryId;
 import dev.waybill.coordinator.migration.Version1Records;
+import dev.waybill.coordinator.planning.ExecutablePlan;
 import dev.waybill.coordinator.query.PlannedWork;
 import dev.waybill.coordinator.record.CatalogVersion;
 import dev.waybill.coordinator.record.QuerySummary;
@@ -87,6 +88,12 @@ final class ActiveStatement {
 
   /** Present in a rerun, and once a connected statement is about to repeat a write. */
   @Nullable RepetitionPreview preview;
+
+  /** Whether {@link InputRowDigests} has stored the digests of this statement's inputs. */
+  boolean hasRowDigests;
+
+  /** Replaces the plan of the text, in a query of {@link InputRowDigests}. */
+  @Nullable ExecutablePlan suppliedPlan;
 
   ActiveStatement(ActiveRun run, RunRecord runRecord, int index) {
     this.run = run;

@@ -1,5 +1,6 @@
 package dev.waybill.coordinator.run;
 
+import com.google.common.collect.Maps;
 import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.error.WaybillException;
 import dev.waybill.common.id.SubmissionId;
@@ -60,7 +61,50 @@ final class InputComparer {
             restoreTarget(catalog)
                 .map(this::planStatement)
                 .orElseGet(() -> statement.run.planner.preparePlan(statement)))
-        .thenCompose(this::removeChangingTables);
+        .thenCompose(this::removeChangingTables)
+        .thenCompose(inputs -> compareRows(inputs, List.of()));
+  }
+
+  /**
+   * Marks the inputs whose files differ from those of the committed write, but whose {@linkplain
+   * InputRowDigests rows} do not.
+   *
+   * @param writers the preceding writes that are expected to execute first
+   */
+  CompletableFuture<InputComparison> compareRows(
+      InputComparison inputs, List<ActiveStatement> writers) {
+    PlanRecord plan = inputs.plan();
+    if (plan == null
+        || !plan.hasWrite()
+        || committedQueries.isEmpty()
+        || !RunRecords.hasSameText(committedQueries.getFirst().getSubmission(), statement)) {
+      return CompletableFuture.completedFuture(inputs);
+    }
+    QuerySummary write = committedQueries.getFirst();
+    Map<String, Difference> differences = inputs.compareInputs(write);
+    Map<String, String> earlierIds =
+        Maps.filterKeys(
+            write.getContentIdsByInputMap(),
+            name ->
+                differences.getOrDefault(name, Difference.CLOCK) != Difference.CLOCK
+                    && plan.containsContentIdsByInput(name)
+                    && !inputs.isPendingOrMissing(name));
+    InputRowDigests digests = statement.run.rowDigests;
+    return digests
+        .readDigests(statement, earlierIds)
+        .thenCompose(earlier ->
+            digests
+                .computeDigests(
+                    statement,
+                    Maps.filterKeys(plan.getContentIdsByInputMap(), earlier::containsKey),
+                    () -> assumeWriters(writers))
+                .thenApply(current -> inputs.withRowDigests(write, earlier, current)));
+  }
+
+  /** Stores the row digests of the current inputs under {@code inputIds}. */
+  CompletableFuture<?> computeRowDigests(Map<String, String> inputIds) {
+    return statement.run.rowDigests.computeDigests(
+        statement, inputIds, () -> assumeWriters(List.of()));
   }
 
   /**

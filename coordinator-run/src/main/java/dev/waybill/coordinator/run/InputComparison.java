@@ -11,6 +11,8 @@ import dev.waybill.coordinator.record.QuerySummary;
 import dev.waybill.coordinator.state.Catalog;
 import dev.waybill.coordinator.state.ClockKeys;
 import dev.waybill.coordinator.state.InputIdentity;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -72,6 +74,31 @@ record InputComparison(
   InputComparison withPlan(PlanRecord assumedPlan) {
     return new InputComparison(
         versions, superseded, assumedPlan, null, tableIds, maintenanceEffects);
+  }
+
+  /**
+   * Applies the row digests of the inputs that {@code write} read, and those of the current ones.
+   */
+  InputComparison withRowDigests(
+      QuerySummary write, Map<String, String> earlier, Map<String, String> current) {
+    Map<String, String> equalIds = new HashMap<>(tableIds);
+    Map<String, Difference> effects = new HashMap<>(maintenanceEffects);
+    earlier.forEach((name, digest) -> {
+      String currentDigest = current.getOrDefault(name, InputRowDigests.UNKNOWN);
+      boolean isKnown = !List.of(digest, currentDigest).contains(InputRowDigests.UNKNOWN);
+      effects.put(name, isKnown ? Difference.CHANGED : Difference.UNKNOWN);
+      if (isKnown && digest.equals(currentDigest)) {
+        equalIds.put(
+            name, InputIdentity.parseText(write.getContentIdsByInputOrThrow(name)).tableId());
+      }
+    });
+    return new InputComparison(versions, superseded, plan, planningError, equalIds, effects);
+  }
+
+  boolean isPendingOrMissing(String name) {
+    return superseded.isMissing(name)
+        || PendingVersions.isPending(
+            versions.versionsByName().getOrDefault(name, CatalogVersion.getDefaultInstance()));
   }
 
   boolean hasPendingInput() {
@@ -140,7 +167,7 @@ record InputComparison(
     InputIdentity earlier = InputIdentity.parseText(earlierId);
     CatalogVersion version =
         versions.versionsByName().getOrDefault(name, CatalogVersion.getDefaultInstance());
-    if (superseded.isMissing(name) || PendingVersions.isPending(version)) {
+    if (isPendingOrMissing(name)) {
       boolean hasOtherContent =
           earlier.coversWholeTable()
               && !version.getContentId().isEmpty()

@@ -269,6 +269,8 @@ final class RepetitionPreview {
               ? comparer
                   .compareInAdvance()
                   .thenCompose(inputs -> compareBesidePendingInputs(statement, inputs, committed))
+                  .thenCompose(
+                      inputs -> comparer.compareRows(inputs, listPendingWriters(statement)))
               : CompletableFuture.completedFuture(comparer.skipPlanning());
         });
   }

@@ -101,6 +101,9 @@ public final class RunManager {
   /** Returns the plan of a query that this manager started. It completes on any thread. */
   public CompletableFuture<ExecutablePlan> planQuery(Submission submission) {
     ActiveStatement statement = getStatement(submission);
+    if (statement.suppliedPlan != null) {
+      return CompletableFuture.completedFuture(statement.suppliedPlan);
+    }
     return submission.hasRejection()
         ? CompletableFuture.failedFuture(
             QueryRecords.decodeFailure(submission.getRejection()).toException())
@@ -323,6 +326,7 @@ public final class RunManager {
             logged,
             new StatementPlanner(context, queries, isolation, logged),
             version1Queries,
+            new InputRowDigests(context, queries, this),
             created ->
                 new SharingPlanner(
                     context,

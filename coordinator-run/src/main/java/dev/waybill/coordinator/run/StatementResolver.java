@@ -10,10 +10,12 @@ import dev.waybill.coordinator.state.Catalog;
 import dev.waybill.coordinator.state.InputIdentity;
 import dev.waybill.coordinator.state.QueryRecords;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /**
  * Takes an admitted statement through the phase RESOLVING. It ends that phase by reusing a
@@ -137,7 +139,8 @@ final class StatementResolver {
       case RepetitionRules.Execute(var repetition, _) -> {
         Submission.Builder submission = statement.createSubmission(queries.getClusterId());
         Optional.ofNullable(repetition).ifPresent(submission::setRepeatedWrite);
-        if (repetition == null || checkConnectedStatements()) {
+        if ((repetition == null || checkConnectedStatements())
+            && checkRowDigests(this::planInputIds)) {
           startQuery(statement.deriveQueryId(history.generationCount()), submission);
         }
       }
@@ -145,14 +148,55 @@ final class StatementResolver {
         statement.isRefused = true;
         failStatement(error);
       }
-      case RepetitionRules.Reuse(var summary, var changedInputs) ->
+      case RepetitionRules.Reuse(var summary, var changedInputs) -> {
+        boolean hasCurrentInputs =
+            inputs.plan() != null && inputs.isReadable() && inputs.compareInputs(summary).isEmpty();
+        if (!hasCurrentInputs
+            || checkRowDigests(
+                () -> CompletableFuture.completedFuture(summary.getContentIdsByInputMap()))) {
           runs.finishStatement(
               statement,
               WrittenVersions.createReusedOutcome(
                       statement, summary, catalog, InputVersions.findPreviousVersion(statement))
                   .setInheritedRunMillis(summary.getInheritedRunMillis())
                   .addAllChangedInputs(changedInputs));
+        }
+      }
     }
+  }
+
+  /**
+   * Returns whether the inputs need no further row digests. Otherwise the statement is resolved
+   * again once they are stored.
+   */
+  private boolean checkRowDigests(Supplier<CompletableFuture<Map<String, String>>> inputIds) {
+    if (statement.hasRowDigests || !InputRowDigests.isRequired(statement)) {
+      return true;
+    }
+    addCallbacks(
+        inputIds
+            .get()
+            .thenCompose(ids ->
+                new InputComparer(
+                        context, queries, statement, InputVersions.of(statement), List.of())
+                    .computeRowDigests(ids)),
+        _ -> {
+          statement.hasRowDigests = true;
+          resolveStatement();
+        },
+        this::handleLookupFailure);
+    return false;
+  }
+
+  /** The query takes this plan, and reports any error of it. */
+  private CompletableFuture<Map<String, String>> planInputIds() {
+    return statement
+        .run
+        .planner
+        .preparePlan(statement)
+        .handleAsync(
+            (plan, _) -> plan == null ? Map.of() : plan.record().getContentIdsByInputMap(),
+            context.eventLoop());
   }
 
   /**

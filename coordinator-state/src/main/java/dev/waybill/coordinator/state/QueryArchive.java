@@ -3,6 +3,7 @@ package dev.waybill.coordinator.state;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
+import com.google.protobuf.StringValue;
 import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.error.WaybillException;
 import dev.waybill.common.id.IdDigests;
@@ -44,6 +45,7 @@ public final class QueryArchive implements Version1Queries.Archive {
   private static final int OVERVIEW_READER_COUNT = 16;
   private static final int MAX_PLAIN_TOMBSTONE_BYTES = 64;
   private static final String VERSION_1_INDEX_KEY = "version-1-queries";
+  private static final String ROW_DIGEST_PREFIX = "row-digests/";
   private static final String SUMMARY_PREFIX = "queries/";
 
   private final ObjectStore store;
@@ -93,6 +95,20 @@ public final class QueryArchive implements Version1Queries.Archive {
         .stream()
         .flatMap(Optional::stream)
         .toList();
+  }
+
+  /**
+   * Stores the digest of the rows of an input, which follows from the files that {@code key}
+   * covers.
+   */
+  public void writeRowDigest(String key, String digest) {
+    boolean _ =
+        store.putIfAbsent(
+            ROW_DIGEST_PREFIX + key, encodeObject(StringValue.of(digest).toByteString()));
+  }
+
+  public Optional<String> readRowDigest(String key) {
+    return readObject(ROW_DIGEST_PREFIX + key, StringValue.parser()).map(StringValue::getValue);
   }
 
   /** Stores {@code page}, all of whose events must be durable in the log. */

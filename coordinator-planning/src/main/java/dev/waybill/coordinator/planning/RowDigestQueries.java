@@ -1,0 +1,122 @@
+package dev.waybill.coordinator.planning;
+
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.Maps;
+import com.google.common.collect.SetMultimap;
+import dev.waybill.common.id.IdDigests;
+import dev.waybill.common.setting.QuerySettings;
+import dev.waybill.common.type.Field;
+import dev.waybill.common.type.Type;
+import dev.waybill.common.vector.Values;
+import dev.waybill.function.FunctionRegistry;
+import dev.waybill.function.SpecialForms;
+import dev.waybill.plan.expression.AggregateHandle;
+import dev.waybill.plan.expression.Column;
+import dev.waybill.plan.expression.CoreFunction;
+import dev.waybill.plan.expression.Expression;
+import dev.waybill.plan.expression.Literal;
+import dev.waybill.plan.node.Aggregate;
+import dev.waybill.plan.node.AggregateCall;
+import dev.waybill.plan.node.ConstantRows;
+import dev.waybill.plan.node.PlanNode;
+import dev.waybill.plan.node.Project;
+import dev.waybill.plan.node.Scan;
+import dev.waybill.plan.node.Union;
+import dev.waybill.sql.frontend.AnalyzedStatement;
+import dev.waybill.sql.rewrite.Aggregates;
+import dev.waybill.sql.rewrite.ColumnAllocator;
+import dev.waybill.sql.rewrite.Lists;
+import dev.waybill.sql.rewrite.PlanNodes;
+import dev.waybill.storage.scan.ParquetFiles;
+import dev.waybill.storage.table.TableSnapshot;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/**
+ * Computes digests of the rows that a statement reads from its inputs, which do not depend on their
+ * files or their order. They cover the columns that it uses, and the rows that satisfy its own
+ * conditions on each table.
+ */
+final class RowDigestQueries {
+  /** A row per scan has the input's name, its columns, its row count and the sum of row hashes. */
+  private static final List<Field> FIELDS =
+      Stream.of("input", "columns", "row_count", "hash_sum")
+          .map(name -> new Field(name, Type.VARCHAR))
+          .toList();
+
+  private RowDigestQueries() {}
+
+  /** Returns the query of the digests of the inputs of {@code statement} with these names. */
+  static AnalyzedStatement.Query createQuery(
+      AnalyzedStatement.Query statement, Set<String> inputNames, QuerySettings settings) {
+    PlanNode plan = ReadDigests.normalizePlan(statement, settings);
+    var allocator = new ColumnAllocator(plan);
+    List<Type> types = Lists.map(FIELDS, Field::type);
+    List<PlanNode> branches = new ArrayList<>();
+    branches.add(new ConstantRows(List.of(), allocator.createColumns(types)));
+    Map<String, TableSnapshot> tables = new HashMap<>();
+    ReadDigests.visitScans(
+        plan,
+        List.of(),
+        (scan, conjuncts) -> {
+          if (inputNames.contains(scan.tableName().toLowerCase(Locale.ROOT))) {
+            tables.put(
+                scan.tableName(), Objects.requireNonNull(statement.tables().get(scan.tableName())));
+            branches.add(allocator.copyPlan(aggregateRows(scan, conjuncts, allocator)));
+          }
+        });
+    return new AnalyzedStatement.Query(
+        new Union(branches, allocator.createColumns(types)), FIELDS, tables);
+  }
+
+  /** Returns the digest of each of {@code inputNames}, given the result files of that query. */
+  static Map<String, String> readDigests(List<String> resultUris, Set<String> inputNames) {
+    List<Type> types = Lists.map(FIELDS, Field::type);
+    SetMultimap<Object, String> scansByInput = HashMultimap.create();
+    ParquetFiles.readBatches(
+        resultUris,
+        batch ->
+            Values.getRows(types, batch)
+                .forEach(row -> scansByInput.put(String.valueOf(row.getFirst()), row.toString())));
+    return Maps.toMap(
+        inputNames, name -> IdDigests.deriveId(scansByInput.get(name).stream().sorted().toList()));
+  }
+
+  private static PlanNode aggregateRows(
+      Scan scan, List<Expression> conjuncts, ColumnAllocator allocator) {
+    // Random values derive from the position, which is not part of a row.
+    List<Field> fields =
+        scan.getFields().stream()
+            .filter(field -> !field.name().equals(Scan.ROW_POSITION_COLUMN))
+            .sorted(Comparator.comparing(Field::name))
+            .toList();
+    List<Expression> values = new ArrayList<>(Lists.map(fields, scan::getOutput));
+    values.add(Literal.of(Type.BIGINT, 0L));
+    Column hash = allocator.createColumn(Type.BIGINT);
+    List<AggregateCall> calls =
+        Lists.map(
+            List.of(AggregateHandle.COUNT, AggregateHandle.SUM),
+            function -> Aggregates.createResultMerge(function, hash, allocator));
+    var totals =
+        new Aggregate(
+            new Project(
+                PlanNodes.createFilter(scan, conjuncts),
+                List.of(FunctionRegistry.resolveCall(CoreFunction.HASH, values)),
+                List.of(hash)),
+            Aggregate.Step.SINGLE,
+            List.of(),
+            calls);
+    List<Expression> row = new ArrayList<>();
+    row.add(Literal.of(Type.VARCHAR, scan.tableName().toLowerCase(Locale.ROOT)));
+    row.add(Literal.of(Type.VARCHAR, fields.toString()));
+    totals.outputs().forEach(total -> row.add(SpecialForms.createCast(total, Type.VARCHAR)));
+    return new Project(totals, row, allocator.createColumns(Lists.map(FIELDS, Field::type)));
+  }
+}
