@@ -109,6 +109,7 @@ decision may have replaced the mechanism. The [manual](../README.md#manual) desc
 - [Keeping a cluster from staying down](coordinator-survival.md)
 - [Runs in the coordinator](runs.md)
 - [A rerun executes its file as written](rerun-as-written.md)
+- [Digests of the rows that a rerun reads](row-digests.md)
 - [The history of runs and queries](run-history.md)
 - [Users and pools](users-and-pools.md)
 - [Result downloads](result-downloads.md)
@@ -129,6 +130,7 @@ decision may have replaced the mechanism. The [manual](../README.md#manual) desc
 - [Spark's function library](spark-functions.md)
 - [dbt packages select their SQL for Spark](dbt-spark-dispatch.md)
 - [Translating DataFrames](spark-connect-translation.md)
+- [Nullability in Spark's schemas](spark-nullability.md)
 - [Large results of Spark Connect](spark-connect-results.md)
 - [Sessions, reattachment and caches of Spark Connect](spark-connect-sessions.md)
 - [Python functions](python-functions.md)

@@ -3,7 +3,7 @@
 Usage: compare_programs.py record URL FILE FIRST_SEED END_SEED
        compare_programs.py compare URL FILE [FIRST_SEED END_SEED]
 
-An outcome is the schema and the multiset of rows, or the refusal of the program by the analyzer.
+An outcome is the schema with its nullability and the multiset of rows, or the refusal of the program by the analyzer.
 """
 
 import collections
@@ -20,6 +20,7 @@ from typing import Any
 from program_generator import ProgramGenerator
 from pyspark.errors import AnalysisException, PySparkException
 from pyspark.sql import SparkSession, Window, functions
+from pyspark.sql.types import ArrayType, DataType, MapType, StructType
 
 THREAD_COUNT = 4
 
@@ -34,6 +35,21 @@ def normalize_value(value: Any) -> Any:
     return str(value) if isinstance(value, (datetime.date, decimal.Decimal)) else value
 
 
+def format_nullability(data_type: DataType, is_nullable: bool = False) -> str:
+    """Returns "?" for each nullable value and "!" for each other one, with the parts of a nested type in brackets."""
+    parts = []
+    if isinstance(data_type, StructType):
+        parts = [format_nullability(field.dataType, field.nullable) for field in data_type.fields]
+    elif isinstance(data_type, ArrayType):
+        parts = [format_nullability(data_type.elementType, data_type.containsNull)]
+    elif isinstance(data_type, MapType):
+        parts = [
+            format_nullability(data_type.keyType),
+            format_nullability(data_type.valueType, data_type.valueContainsNull),
+        ]
+    return ("?" if is_nullable else "!") + (f"[{' '.join(parts)}]" if parts else "")
+
+
 def run_program(spark: SparkSession, seed: int) -> dict[str, Any]:
     variables = {"spark": spark, "F": functions, "Window": Window, "date": datetime.date, "Decimal": decimal.Decimal}
     try:
@@ -42,7 +58,7 @@ def run_program(spark: SparkSession, seed: int) -> dict[str, Any]:
         table, schema = result._to_table()
         columns = [column.to_pylist() for column in table.columns]
         rows = sorted(json.dumps(normalize_value(row), default=str) for row in zip(*columns))
-        return {"schema": schema.simpleString(), "rows": rows}
+        return {"schema": schema.simpleString(), "nullability": format_nullability(result.schema), "rows": rows}
     except PySparkException as error:
         return {"invalid" if isinstance(error, AnalysisException) else "failure": str(error).splitlines()[0][:200]}
 
@@ -56,7 +72,9 @@ def classify_outcomes(expected: dict[str, Any], actual: dict[str, Any]) -> str:
         return "DIFFERENT_ERROR"
     if actual["schema"] != expected["schema"]:
         return "DIFFERENT_SCHEMA"
-    return "equal" if actual["rows"] == expected["rows"] else "DIFFERENT_ROWS"
+    if actual["rows"] != expected["rows"]:
+        return "DIFFERENT_ROWS"
+    return "equal" if actual["nullability"] == expected["nullability"] else "DIFFERENT_NULLABILITY"
 
 
 def main() -> int:

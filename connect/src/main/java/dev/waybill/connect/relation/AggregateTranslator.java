@@ -1,5 +1,6 @@
 package dev.waybill.connect.relation;
 
+import com.google.common.primitives.Ints;
 import dev.waybill.connect.type.Constant;
 import dev.waybill.sql.frontend.parser.SqlLimits;
 import dev.waybill.sql.rewrite.Lists;
@@ -23,7 +24,7 @@ record AggregateTranslator(Translation translation) {
             .toList();
     String positions =
         IntStream.rangeClosed(1, keys.size())
-            .mapToObj(String::valueOf)
+            .mapToObj(position -> formatPosition(keys, position))
             .collect(Collectors.joining(", "));
     if (aggregate.getGroupType() == Aggregate.GroupType.GROUP_TYPE_PIVOT) {
       Term pivot = expressions.translateTerm(aggregate.getPivot().getCol());
@@ -144,6 +145,14 @@ record AggregateTranslator(Translation translation) {
         List.of(input));
   }
 
+  /** Spark reads an integer literal among the keys as the position of a key. */
+  private static String formatPosition(List<SelectItem> keys, int position) {
+    SelectItem key = keys.get(position - 1);
+    Integer literal = key.aliases().isEmpty() ? Ints.tryParse(key.term().sql()) : null;
+    return String.valueOf(
+        literal != null && literal >= 1 && literal <= keys.size() ? literal : position);
+  }
+
   private static String formatGroupingSet(List<Term> set, List<SelectItem> keys) {
     List<String> keyTexts = Lists.map(keys, key -> key.term().sql());
     return set.stream()
@@ -197,8 +206,10 @@ record AggregateTranslator(Translation translation) {
       block.addItem(
           new QueryBlock.Item(
               term.sql(), Lists.map(attributes, Attribute::column), term.columns()));
-      attributes.forEach(attribute ->
-          outputs.add(attribute.withNullability(isGroupingSetKey || attribute.isNullable())));
+      outputs.addAll(attributes);
+      if (isGroupingSetKey && item.aliases().isEmpty()) {
+        translation.getExpandedIds().addAll(Lists.map(attributes, Attribute::id));
+      }
       aliases.addAll(item.aliases().isEmpty() ? List.of() : attributes);
     }
 

@@ -18,13 +18,7 @@ import java.util.stream.IntStream;
  * @param qualifier the parts of its table's name or alias
  * @param metadata a JSON object, or empty
  */
-record Attribute(
-    int id,
-    Column column,
-    String name,
-    List<String> qualifier,
-    boolean isNullable,
-    String metadata) {
+record Attribute(int id, Column column, String name, List<String> qualifier, String metadata) {
   private static final String DUPLICATE_KEY = "__is_duplicate";
 
   /** Marks a repetition of an attribute in a union, which does not make its name ambiguous. */
@@ -40,23 +34,19 @@ record Attribute(
   }
 
   Attribute withName(String newName) {
-    return new Attribute(id, column, newName, qualifier, isNullable, metadata);
+    return new Attribute(id, column, newName, qualifier, metadata);
   }
 
   Attribute withColumn(Column newColumn) {
-    return new Attribute(id, newColumn, name, qualifier, isNullable, metadata);
+    return new Attribute(id, newColumn, name, qualifier, metadata);
   }
 
   Attribute withQualifier(List<String> newQualifier) {
-    return new Attribute(id, column, name, newQualifier, isNullable, metadata);
-  }
-
-  Attribute withNullability(boolean newIsNullable) {
-    return new Attribute(id, column, name, qualifier, newIsNullable, metadata);
+    return new Attribute(id, column, name, newQualifier, metadata);
   }
 
   Attribute withMetadata(String newMetadata) {
-    return new Attribute(id, column, name, qualifier, isNullable, newMetadata);
+    return new Attribute(id, column, name, qualifier, newMetadata);
   }
 
   boolean hasName(String otherName) {

@@ -50,9 +50,10 @@ public final class CacheTranslator {
   /** Saves the rows of {@code frame}, and returns a relation that reads them. */
   public Relation createCheckpoint(Frame frame) {
     String table = SqlText.quoteName(tables.createCheckpoint(formatSavedQuery(frame)));
+    List<String> nullability = translation.describeNullability(frame);
     String columns =
         IntStream.range(0, frame.attributes().size())
-            .mapToObj(CacheTranslator::getSavedName)
+            .mapToObj(index -> formatSavedValue(index, nullability))
             .collect(Collectors.joining(", "));
     Relation.Builder relation = Relation.newBuilder();
     relation
@@ -85,13 +86,18 @@ public final class CacheTranslator {
             .or(() ->
                 isAction
                     ? tables.fillCache(
-                        frame.planId(), queryKey, formatSavedQuery(frame), cachedSources)
+                        frame.planId(),
+                        queryKey,
+                        formatSavedQuery(frame),
+                        cachedSources,
+                        translation.describeNullability(frame))
                     : Optional.empty());
     if (cache.isEmpty()) {
       return frame;
     }
     cachedSources.addAll(cache.get().getSourcesList());
-    QueryBlock block = createSavedBlock(frame, cache.get().getTableName());
+    QueryBlock block =
+        createSavedBlock(frame, cache.get().getTableName(), cache.get().getNullabilityList());
     block.setDrawListener(() -> RandomDraws.recordCacheRead(session, frame.planId()));
     return frame.withBlock(block);
   }
@@ -107,7 +113,8 @@ public final class CacheTranslator {
             block,
             frame,
             tables.saveObservedRows(
-                /* planId= */ -1, "drawn " + queryKey, formatSavedQuery(frame), cachedSources)));
+                /* planId= */ -1, "drawn " + queryKey, formatSavedQuery(frame), cachedSources),
+            List.of()));
     return frame.withBlock(block);
   }
 
@@ -128,7 +135,9 @@ public final class CacheTranslator {
             computeQueryKey(frame, relation, viewIds),
             formatSavedQuery(rows),
             cachedSources);
-    return frame.withBlock(createSavedBlock(rows, tableName).requireSavedRows());
+    return frame.withBlock(
+        createSavedBlock(rows, tableName, translation.describeNullability(rows))
+            .requireSavedRows());
   }
 
   /** Identifies the rows of {@code relation}, whose translation is {@code frame}. */
@@ -141,16 +150,18 @@ public final class CacheTranslator {
             translation.getOptions().toString()));
   }
 
-  private QueryBlock createSavedBlock(Frame frame, String tableName) {
+  private QueryBlock createSavedBlock(Frame frame, String tableName, List<String> nullability) {
     QueryBlock block = translation.createBlock(QueryBlock.Kind.CLOSED, frame.block());
-    setSavedRows(block, frame, tableName);
+    setSavedRows(block, frame, tableName, nullability);
     return block;
   }
 
-  private void setSavedRows(QueryBlock block, Frame frame, String tableName) {
+  private void setSavedRows(
+      QueryBlock block, Frame frame, String tableName, List<String> nullability) {
     Map<Column, String> savedNames = new LinkedHashMap<>();
     for (int index = 0; index < frame.attributes().size(); index++) {
-      savedNames.putIfAbsent(frame.attributes().get(index).column(), getSavedName(index));
+      savedNames.putIfAbsent(
+          frame.attributes().get(index).column(), formatSavedValue(index, nullability));
     }
     block.setSavedRows(SqlText.quoteName(tableName) + formatOrder(frame), savedNames);
   }
@@ -173,6 +184,13 @@ public final class CacheTranslator {
 
   private static String formatOrder(Frame frame) {
     return frame.block().isOrdered() ? " ORDER BY " + ORDINAL : "";
+  }
+
+  /** A table declares no nullability. */
+  private static String formatSavedValue(int index, List<String> nullability) {
+    return index < nullability.size()
+        ? SqlText.declareNullability(getSavedName(index), nullability.get(index))
+        : getSavedName(index);
   }
 
   private static String getSavedName(int index) {

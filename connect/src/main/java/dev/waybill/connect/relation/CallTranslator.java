@@ -19,7 +19,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.spark.connect.proto.Expression;
@@ -32,10 +31,6 @@ final class CallTranslator {
           .filter(Objects::nonNull)
           .map(literal -> Syntax.foldCase(literal.replace("'", "")))
           .collect(Collectors.toSet());
-
-  private static final Pattern NOT_NULL_FUNCTION =
-      Pattern.compile(
-          "count|count_if|collect_(list|set)|array|map|row_number|(dense_|percent_)?rank|cume_dist|current_(date|timestamp)|x?x?hash(64)?");
 
   private final ExpressionTranslator expressions;
   private final String name;
@@ -117,10 +112,7 @@ final class CallTranslator {
                   operands)
               : translateSpecialForm(operands.subList(0, 1));
       case "window/2", "window/3", "window/4", "session_window/2" ->
-          translateSpecialForm(operands)
-              .withName(name)
-              .withTrait(Term.Trait.NOT_NULL, true)
-              .withTrait(Term.Trait.TIME_WINDOW, true);
+          translateSpecialForm(operands).withName(name).withTrait(Term.Trait.TIME_WINDOW, true);
       // The default index of the pandas API.
       case "distributed_sequence_id/0" ->
           Term.compose("(" + FrameSorter.ORDINAL + " - 1L)", name + "()", List.of());
@@ -200,10 +192,9 @@ final class CallTranslator {
                 .mapToObj(index -> getFieldName(operands, index, "col" + (index + 1)))
                 .toList();
         return Term.compose(
-                SqlText.formatStruct(names, values),
-                "struct(" + Term.joinLabels(operands) + ")",
-                operands)
-            .withTrait(Term.Trait.NOT_NULL, true);
+            SqlText.formatStruct(names, values),
+            "struct(" + Term.joinLabels(operands) + ")",
+            operands);
       }
       case "arrays_zip" ->
           IntStream.range(0, values.size())
@@ -230,10 +221,6 @@ final class CallTranslator {
         }
       }
     }
-    boolean isNotNull =
-        NOT_NULL_FUNCTION.matcher(name).matches()
-            || (name.equals("coalesce")
-                && operands.stream().anyMatch(operand -> operand.has(Term.Trait.NOT_NULL)));
     return Term.compose(
             formatName(name)
                 + "("
@@ -242,8 +229,7 @@ final class CallTranslator {
                 + ")",
             SparkVocabulary.formatCall(name, isDistinct, Lists.map(operands, Term::label)),
             concatenate(operands, expressions.listImplicitOperands(name)))
-        .withTrait(Term.Trait.GENERATOR, SparkVocabulary.isGenerator(name))
-        .withTrait(Term.Trait.NOT_NULL, isNotNull);
+        .withTrait(Term.Trait.GENERATOR, SparkVocabulary.isGenerator(name));
   }
 
   private static Term createConstantCall(String value, String function) {
@@ -323,11 +309,10 @@ final class CallTranslator {
 
   private static Term formatNullTest(String suffix, Term operand) {
     return Term.compose(
-            formatValue(operand) + suffix,
-            Term.Precedence.PREDICATE,
-            "(" + operand.label() + suffix + ")",
-            List.of(operand))
-        .withTrait(Term.Trait.NOT_NULL, true);
+        formatValue(operand) + suffix,
+        Term.Precedence.PREDICATE,
+        "(" + operand.label() + suffix + ")",
+        List.of(operand));
   }
 
   private static Term formatIn(Term value, List<Term> candidates) {

@@ -127,8 +127,16 @@ record ColumnTranslator(Translation translation) {
       } else if (!field.getNullable()) {
         throw translation.createScope(input).createUnresolvedError(List.of(field.getName()));
       }
+      String nullability =
+          DataTypes.decodeNullability(field.getDataType(), field.getNullable()).formatText();
       outputs.add(
-          projection.addTerm(value.withName(field.getName())).withMetadata(field.getMetadata()));
+          projection
+              .addTerm(
+                  Term.compose(
+                      SqlText.declareNullability(value.sql(), nullability),
+                      field.getName(),
+                      List.of(value)))
+              .withMetadata(field.getMetadata()));
     }
     return projection.createFrame(outputs);
   }
@@ -171,11 +179,28 @@ record ColumnTranslator(Translation translation) {
     }
     var projection = new Projection(translation, input);
     List<Attribute> outputs = new ArrayList<>(Lists.map(ids, projection::addTerm));
+    // Spark takes an id in another spelling for a product of this operator. If an earlier one has
+    // produced it too, it gives every output a new identity.
+    List<Integer> respelledIds =
+        ids.stream()
+            .flatMap(id -> Stream.ofNullable(id.attribute()))
+            .filter(id -> !input.attributes().contains(id))
+            .map(Attribute::id)
+            .toList();
+    if (respelledIds.stream().anyMatch(translation.getExpandedIds()::contains)) {
+      outputs.replaceAll(
+          id -> translation.createAlias(id, id.name()).withQualifier(id.qualifier()));
+      respelledIds = Lists.map(outputs, Attribute::id);
+    }
+    translation.getExpandedIds().addAll(respelledIds);
     List<List<String>> rows =
         Lists.map(values, value -> List.of(SqlText.quoteString(value.name()), value.sql()));
     outputs.addAll(
         projection.addRows(
             rows, values, List.of(unpivot.getVariableColumnName(), unpivot.getValueColumnName())));
+    outputs
+        .subList(ids.size(), outputs.size())
+        .forEach(output -> translation.getExpandedIds().add(output.id()));
     return projection.createFrame(outputs).withRole(Frame.Role.OPAQUE);
   }
 }

@@ -22,6 +22,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.apache.spark.connect.proto.CallFunction;
 import org.apache.spark.connect.proto.CommonInlineUserDefinedFunction;
+import org.apache.spark.connect.proto.DataType;
 import org.apache.spark.connect.proto.Expression;
 import org.apache.spark.connect.proto.SubqueryExpression;
 import org.jspecify.annotations.Nullable;
@@ -164,12 +165,14 @@ record ExpressionTranslator(Translation translation, Scope scope) {
 
   Term createLiteral(Constant constant) {
     String sql = constant.formatSql();
+    if (constant.value() instanceof Double number && !Double.isFinite(number)) {
+      sql = SqlText.declareNullability(sql, "!");
+    }
     return Term.compose(
-            sql,
-            sql.startsWith("-") ? Term.Precedence.MULTIPLICATIVE : Term.Precedence.PRIMARY,
-            constant.formatLabel(translation.getOptions()),
-            List.of())
-        .withTrait(Term.Trait.NOT_NULL, constant.value() != null);
+        sql,
+        sql.startsWith("-") ? Term.Precedence.MULTIPLICATIVE : Term.Precedence.PRIMARY,
+        constant.formatLabel(translation.getOptions()),
+        List.of());
   }
 
   Term translateSortKey(Expression.SortOrder order) {
@@ -262,9 +265,9 @@ record ExpressionTranslator(Translation translation, Scope scope) {
 
   private Term translateCast(Expression.Cast cast) {
     Term value = translateTerm(cast.getExpr());
-    Type type =
-        DataTypes.decodeType(
-            cast.hasType() ? cast.getType() : SchemaParser.parseSchema(cast.getTypeStr()));
+    DataType declaredType =
+        cast.hasType() ? cast.getType() : SchemaParser.parseSchema(cast.getTypeStr());
+    Type type = DataTypes.decodeType(declaredType);
     String prefix =
         switch (cast.getEvalMode()) {
           case EVAL_MODE_UNSPECIFIED -> "";
@@ -273,7 +276,10 @@ record ExpressionTranslator(Translation translation, Scope scope) {
         };
     String label = SparkVocabulary.formatCast(prefix + "CAST", value.label(), type);
     Term result =
-        Term.compose(prefix + SqlText.formatCast(value.sql(), type), label, List.of(value));
+        Term.compose(
+            SqlText.declareParts(prefix + SqlText.formatCast(value.sql(), type), declaredType),
+            label,
+            List.of(value));
     return value.has(Term.Trait.NAMED)
         ? result.withName(value.name()).withTrait(Term.Trait.NAMED, false)
         : result;

@@ -118,14 +118,15 @@ public record Frame(
         getColumns());
   }
 
-  /** Returns the schema, given the result columns of {@link #formatQuery}. */
+  /**
+   * Returns the schema, given the result columns of {@link #formatQuery}. Every value is nullable.
+   */
   public DataType createSchema(List<Field> resultFields) {
     List<DataType.StructField> fields = new ArrayList<>();
     for (Attribute attribute : attributes) {
       DataType.StructField.Builder field =
           DataTypes.encodeField(resultFields.get(fields.size())).toBuilder()
-              .setName(attribute.name())
-              .setNullable(attribute.isNullable());
+              .setName(attribute.name());
       fields.add(
           (attribute.metadata().isEmpty() ? field : field.setMetadata(attribute.metadata()))
               .build());

@@ -70,12 +70,7 @@ record JoinTranslator(Translation translation) {
     block.useColumns(subquery.block().collectUsedColumns()).useColumns(condition.columns());
     columns.forEach(
         column -> block.addItem(new QueryBlock.Item(column.sql(), List.of(column), Set.of())));
-    return Frame.create(
-            block,
-            concatenate(
-                left.attributes(),
-                markNullable(attributes, join.getJoinType() == Join.JoinType.JOIN_TYPE_LEFT_OUTER)),
-            List.of(left, right))
+    return Frame.create(block, concatenate(left.attributes(), attributes), List.of(left, right))
         .withHidden(left.hidden());
   }
 
@@ -87,7 +82,6 @@ record JoinTranslator(Translation translation) {
 
   private Frame joinFrames(Frame left, Frame right, Join.JoinType type, Term condition) {
     boolean hasRightColumns = hasRightColumns(type);
-    boolean isFull = type == Join.JoinType.JOIN_TYPE_FULL_OUTER;
     List<QueryBlock> inputs = List.of(left.block(), right.block());
     String source =
         "%s %s JOIN %s ON %s"
@@ -101,13 +95,7 @@ record JoinTranslator(Translation translation) {
             hasRightColumns ? inputs : List.of(left.block()));
     Function<Function<Frame, List<Attribute>>, List<Attribute>> combiner =
         getter ->
-            concatenate(
-                markNullable(
-                    getter.apply(left), isFull || type == Join.JoinType.JOIN_TYPE_RIGHT_OUTER),
-                hasRightColumns
-                    ? markNullable(
-                        getter.apply(right), isFull || type == Join.JoinType.JOIN_TYPE_LEFT_OUTER)
-                    : List.of());
+            concatenate(getter.apply(left), hasRightColumns ? getter.apply(right) : List.of());
     return Frame.create(
             block.useColumns(condition.columns()),
             combiner.apply(Frame::attributes),
@@ -178,12 +166,6 @@ record JoinTranslator(Translation translation) {
                 "UNRESOLVED_USING_COLUMN_FOR_JOIN",
                 "The %s side of the join has no column %s, but %s"
                     .formatted(side, name, input.getNames())));
-  }
-
-  private static List<Attribute> markNullable(List<Attribute> attributes, boolean isOuter) {
-    return isOuter
-        ? Lists.map(attributes, attribute -> attribute.withNullability(true))
-        : attributes;
   }
 
   private static boolean hasRightColumns(Join.JoinType type) {

@@ -110,17 +110,22 @@ record LocalRows(Translation translation) {
     List<Attribute> attributes = new ArrayList<>();
     for (DataType.StructField field : fields) {
       Attribute attribute =
-          translation
-              .createAttribute(field.getName())
-              .withNullability(field.getNullable())
-              .withMetadata(field.getMetadata());
+          translation.createAttribute(field.getName()).withMetadata(field.getMetadata());
+
       Type type = DataTypes.decodeType(field.getDataType());
       translation.recordType(attribute.column(), type);
       String value =
           type.equals(Type.VOID)
               ? "NULL"
               : SqlText.formatCast(columnOfIndex.apply(attributes.size()), type);
-      block.addItem(new QueryBlock.Item(value, List.of(attribute.column()), Set.of()));
+      block.addItem(
+          new QueryBlock.Item(
+              SqlText.declareNullability(
+                  value,
+                  DataTypes.decodeNullability(field.getDataType(), field.getNullable())
+                      .formatText()),
+              List.of(attribute.column()),
+              Set.of()));
       attributes.add(attribute);
     }
     return Frame.create(block, attributes, List.of());

@@ -32,10 +32,9 @@ record MissingValueTranslator(Translation translation) {
           String value =
               SqlText.formatCast(values.get(values.size() == 1 ? 0 : index).formatSql(), type);
           return Term.compose(
-                  "coalesce(%s, %s)".formatted(formatWithoutNan(column, type), value),
-                  column.name(),
-                  List.of(column))
-              .withTrait(Term.Trait.NOT_NULL, true);
+              "coalesce(%s, %s)".formatted(formatWithoutNan(column, type), value),
+              column.name(),
+              List.of(column));
         });
   }
 

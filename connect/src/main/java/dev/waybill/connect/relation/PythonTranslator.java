@@ -328,7 +328,11 @@ public record PythonTranslator(Translation translation) {
     QueryBlock block =
         translation
             .createBlock(QueryBlock.Kind.CLOSED, input.getName(), List.of(input), List.of())
-            .addItem(new QueryBlock.Item(sql, List.of(row.column()), Set.copyOf(arguments)));
+            .addItem(
+                new QueryBlock.Item(
+                    SqlText.declareNullability(sql, "!"),
+                    List.of(row.column()),
+                    Set.copyOf(arguments)));
     return translation
         .projectTerms(
             Frame.create(block, List.of(row), List.of()),
@@ -405,7 +409,8 @@ public record PythonTranslator(Translation translation) {
             SqlText.quoteString(key),
             SqlText.quoteString(name),
             SqlText.formatCast("NULL", decodeResultType(code.getOutputType())));
-    return sqlName + "(" + String.join(", ", concatenate(header, values)) + ")";
+    return SqlText.declareParts(
+        sqlName + "(" + String.join(", ", concatenate(header, values)) + ")", code.getOutputType());
   }
 
   /** {@code foreach} declares a struct without fields, which SQL lacks, and returns no row. */

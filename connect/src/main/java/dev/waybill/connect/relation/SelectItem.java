@@ -36,11 +36,7 @@ record SelectItem(Term term, List<String> aliases, @Nullable String metadata) {
 
   List<Attribute> createAttributes(Translation translation, Scope scope) {
     if (!term.has(Term.Trait.GENERATOR)) {
-      return List.of(
-          applyMetadata(
-              translation
-                  .createAttribute(getOnlyName())
-                  .withNullability(!term.has(Term.Trait.NOT_NULL))));
+      return List.of(applyMetadata(translation.createAttribute(getOnlyName())));
     }
     return Lists.map(
         aliases.isEmpty() ? Lists.map(translation.describeTerm(scope, term), Field::name) : aliases,

@@ -125,9 +125,7 @@ record SetOperationTranslator(Translation translation) {
         isUnion
             && sources.subList(0, index).stream().anyMatch(earlier -> earlier.id() == source.id());
     return (isRepeated ? translation.createAlias(source, source.name()).markDuplicate() : source)
-        .withColumn(translation.createColumn(source.name()))
-        .withNullability(
-            branches.stream().anyMatch(branch -> branch.attributes().get(index).isNullable()));
+        .withColumn(translation.createColumn(source.name()));
   }
 
   /**

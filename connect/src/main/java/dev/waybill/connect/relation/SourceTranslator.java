@@ -41,7 +41,7 @@ record SourceTranslator(Translation translation) {
   }
 
   Frame translateRange(Range range) {
-    Attribute id = translation.createAttribute("id").withNullability(false);
+    Attribute id = translation.createAttribute("id");
     translation.recordType(id.column(), Type.BIGINT);
     String table =
         "range(%dL, %dL, %dL, %d)"

@@ -202,9 +202,13 @@ record StatisticsTranslator(Translation translation) {
     Frame totals = new AggregateTranslator(translation).aggregateTerms(input, aggregates);
     List<List<String>> rows =
         Lists.map(
-            statistics, statistic -> new ArrayList<>(List.of(SqlText.quoteString(statistic))));
+            statistics,
+            statistic ->
+                new ArrayList<>(
+                    List.of(SqlText.declareNullability(SqlText.quoteString(statistic), "?"))));
     for (int index = 0; index < aggregates.size(); index++) {
-      rows.get(index % rows.size()).add(totals.attributes().get(index).column().sql());
+      rows.get(index % rows.size())
+          .add(SqlText.declareNullability(totals.attributes().get(index).column().sql(), "?"));
     }
     var projection = new Projection(translation, totals);
     return projection

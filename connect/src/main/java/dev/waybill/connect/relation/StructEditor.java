@@ -8,6 +8,7 @@ import dev.waybill.common.type.Type;
 import dev.waybill.connect.type.DataTypes;
 import dev.waybill.connect.type.Refusals;
 import dev.waybill.connect.type.SqlText;
+import dev.waybill.sql.frontend.nullability.NullabilityTracker;
 import dev.waybill.sql.frontend.parser.Syntax;
 import dev.waybill.sql.rewrite.Lists;
 import java.util.ArrayDeque;
@@ -91,7 +92,7 @@ record StructEditor(ExpressionTranslator expressions) {
                     ? SqlText.formatCast("NULL", field.type())
                     : alignFields(
                         translation,
-                        sql + "." + SqlText.quoteName(field.name()),
+                        formatField(sql, field),
                         from.fields().get(index).type(),
                         field.type());
               });
@@ -146,7 +147,14 @@ record StructEditor(ExpressionTranslator expressions) {
   }
 
   private static String formatNullable(String struct, List<String> names, List<String> values) {
-    return "if(%s IS NULL, NULL, %s)".formatted(struct, SqlText.formatStruct(names, values));
+    return "%s(%s, %s)"
+        .formatted(
+            NullabilityTracker.UNLESS_NULL_NAME, struct, SqlText.formatStruct(names, values));
+  }
+
+  /** The field is only read where its struct is not NULL. */
+  private static String formatField(String struct, Field field) {
+    return SqlText.declareNullability(struct, "!") + "." + SqlText.quoteName(field.name());
   }
 
   private static List<Field> getFields(Type type, String label) {
@@ -181,11 +189,7 @@ record StructEditor(ExpressionTranslator expressions) {
             new ArrayList<>(
                 Lists.map(
                     getFields(type.get(), name),
-                    field ->
-                        new Node(
-                            field.name(),
-                            sql + "." + SqlText.quoteName(field.name()),
-                            field.type())));
+                    field -> new Node(field.name(), formatField(sql, field), field.type())));
       }
       return children;
     }

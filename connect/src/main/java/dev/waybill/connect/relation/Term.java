@@ -46,7 +46,6 @@ record Term(
      */
     TIME_WINDOW,
     GENERATOR,
-    NOT_NULL,
     /** It is a column or an alias, so a cast or a struct takes over its name. */
     NAMED
   }
@@ -58,7 +57,7 @@ record Term(
         attribute.name(),
         attribute.name(),
         Set.of(attribute.column()),
-        attribute.isNullable() ? Set.of(Trait.NAMED) : Set.of(Trait.NAMED, Trait.NOT_NULL),
+        Set.of(Trait.NAMED),
         attribute);
   }
 

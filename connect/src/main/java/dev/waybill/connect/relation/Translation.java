@@ -9,6 +9,9 @@ import dev.waybill.common.type.MapType;
 import dev.waybill.common.type.Type;
 import dev.waybill.connect.session.Session;
 import dev.waybill.connect.session.StatementRunner;
+import dev.waybill.connect.type.DataTypes;
+import dev.waybill.sql.frontend.StatementDescription;
+import dev.waybill.sql.frontend.nullability.Nullability;
 import dev.waybill.sql.frontend.parser.SqlException;
 import dev.waybill.sql.frontend.parser.SqlLimits;
 import dev.waybill.sql.rewrite.Lists;
@@ -48,6 +51,10 @@ public final class Translation {
   private final SequencedMap<String, Term> arraysByVariable = new LinkedHashMap<>();
   private final Set<String> definitionIds = new HashSet<>();
   private final List<QueryBlock.Item> precomputedItems = new ArrayList<>();
+
+  /** The attributes that grouping sets or {@code unpivot} have produced. */
+  private final Set<Integer> expandedIds = new HashSet<>();
+
   private final ViewResolver views;
   private final CacheTranslator caches;
   private final FrameSorter sorter = new FrameSorter(this);
@@ -114,7 +121,26 @@ public final class Translation {
 
   /** Returns the schema, after the binder has validated the whole plan. */
   public DataType describeFrame(Frame frame) {
-    return frame.createSchema(runner.describeQuery(frame.formatQuery()));
+    StatementDescription description = runner.describeStatement(frame.formatQuery());
+    return DataTypes.applyNullability(
+        frame.createSchema(description.resultFields()),
+        new Nullability(false, Lists.map(listNullability(description), Nullability::parseText)));
+  }
+
+  /** Returns the text of each column's nullability. */
+  List<String> describeNullability(Frame frame) {
+    return listNullability(
+        runner.describeStatement(
+            frame
+                .block()
+                .formatUncheckedQuery(
+                    frame.attributes().isEmpty() ? "1" : QueryBlock.joinNames(frame.getColumns()),
+                    frame.getColumns())));
+  }
+
+  /** A leader of an earlier release omits it. */
+  private static List<String> listNullability(StatementDescription description) {
+    return Objects.requireNonNullElse(description.resultNullability(), List.of());
   }
 
   public Frame translateFileRows(Relation relation) {
@@ -135,6 +161,10 @@ public final class Translation {
 
   public ViewResolver getViews() {
     return views;
+  }
+
+  Set<Integer> getExpandedIds() {
+    return expandedIds;
   }
 
   FrameSorter getSorter() {
@@ -255,15 +285,12 @@ public final class Translation {
 
   Attribute createAttribute(String name) {
     Column column = createColumn(name);
-    return new Attribute(nameCount, column, name, List.of(), true, "");
+    return new Attribute(nameCount, column, name, List.of(), "");
   }
 
   /** Returns a new attribute with the values of {@code source}. */
   Attribute createAlias(Attribute source, String name) {
-    return createAttribute(name)
-        .withColumn(source.column())
-        .withNullability(source.isNullable())
-        .withMetadata(source.metadata());
+    return createAttribute(name).withColumn(source.column()).withMetadata(source.metadata());
   }
 
   QueryBlock createBlock(

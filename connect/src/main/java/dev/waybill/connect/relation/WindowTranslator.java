@@ -67,11 +67,10 @@ record WindowTranslator(ExpressionTranslator expressions) {
       sql = function.sql() + over;
     }
     return Term.compose(
-            sql,
-            function.label()
-                + formatOver(Term.joinLabels(partition), Term.joinLabels(order), frameLabel),
-            Stream.of(List.of(function), partition, order).flatMap(List::stream).toList())
-        .withTrait(Term.Trait.NOT_NULL, function.has(Term.Trait.NOT_NULL));
+        sql,
+        function.label()
+            + formatOver(Term.joinLabels(partition), Term.joinLabels(order), frameLabel),
+        Stream.of(List.of(function), partition, order).flatMap(List::stream).toList());
   }
 
   /** Jobs number the lines of a file by a constant order. */

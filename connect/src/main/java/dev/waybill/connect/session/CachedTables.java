@@ -64,14 +64,18 @@ public record CachedTables(StatementRunner runner) {
    * @param indirectSources the sources of the caches that {@code query} reads
    */
   public Optional<CacheRecord> fillCache(
-      long planId, String queryKey, String query, Set<String> indirectSources) {
+      long planId,
+      String queryKey,
+      String query,
+      Set<String> indirectSources,
+      List<String> nullability) {
     CacheRecord cache = findCache(planId).orElseThrow();
     if (!cache.getTableName().isEmpty()) {
       emptyCache(planId, cache);
       return findCache(planId).isEmpty()
           ? Optional.empty()
           : findFilledCache(planId, queryKey)
-              .or(() -> fillCache(planId, queryKey, query, indirectSources));
+              .or(() -> fillCache(planId, queryKey, query, indirectSources, nullability));
     }
     String tableName = getTableName(cache, queryKey);
     QueryInfo creation;
@@ -87,6 +91,7 @@ public record CachedTables(StatementRunner runner) {
     CacheRecord filled =
         cache.toBuilder()
             .setTableName(tableName)
+            .addAllNullability(nullability)
             .addAllSources(
                 Stream.of(indirectSources, creation.readNames(), creation.readLocations())
                     .flatMap(Collection::stream)

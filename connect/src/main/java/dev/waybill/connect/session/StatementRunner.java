@@ -84,10 +84,14 @@ public final class StatementRunner {
     return service;
   }
 
+  public StatementDescription describeStatement(String sql) {
+    checkNotCanceled();
+    return service.describeStatement(createRequest("", sql));
+  }
+
   /** Returns the result columns, under names that can repeat. */
   public List<Field> describeQuery(String sql) {
-    checkNotCanceled();
-    StatementDescription description = service.describeStatement(createRequest("", sql));
+    StatementDescription description = describeStatement(sql);
     return Streams.zip(
             description.writtenNames().stream(),
             description.resultFields().stream(),

@@ -8,6 +8,7 @@ import dev.waybill.common.type.MapType;
 import dev.waybill.common.type.StructType;
 import dev.waybill.common.type.Type;
 import dev.waybill.function.spark.SparkTypes;
+import dev.waybill.sql.frontend.nullability.Nullability;
 import dev.waybill.sql.rewrite.Lists;
 import java.util.List;
 import org.apache.spark.connect.proto.DataType;
@@ -126,6 +127,57 @@ public final class DataTypes {
         .setDataType(encodeType(field.type()))
         .setNullable(true)
         .build();
+  }
+
+  public static Nullability decodeNullability(DataType type, boolean isNullable) {
+    return switch (type.getKindCase()) {
+      case ARRAY ->
+          Nullability.of(
+              isNullable,
+              decodeNullability(
+                  type.getArray().getElementType(), type.getArray().getContainsNull()));
+      case MAP ->
+          Nullability.of(
+              isNullable,
+              decodeNullability(type.getMap().getKeyType(), false),
+              decodeNullability(
+                  type.getMap().getValueType(), type.getMap().getValueContainsNull()));
+      case STRUCT ->
+          new Nullability(
+              isNullable,
+              Lists.map(
+                  type.getStruct().getFieldsList(),
+                  field -> decodeNullability(field.getDataType(), field.getNullable())));
+      case UNPARSED ->
+          decodeNullability(
+              SchemaParser.parseSchema(type.getUnparsed().getDataTypeString()), isNullable);
+      default -> Nullability.of(isNullable);
+    };
+  }
+
+  /** Returns {@code type} with the parts of {@code nullability}. */
+  public static DataType applyNullability(DataType type, Nullability nullability) {
+    DataType.Builder result = type.toBuilder();
+    Nullability first = nullability.getPart(0);
+    if (type.hasArray()) {
+      result
+          .getArrayBuilder()
+          .setElementType(applyNullability(type.getArray().getElementType(), first))
+          .setContainsNull(first.isNullable());
+    } else if (type.hasMap()) {
+      result
+          .getMapBuilder()
+          .setKeyType(applyNullability(type.getMap().getKeyType(), first))
+          .setValueType(applyNullability(type.getMap().getValueType(), nullability.getPart(1)))
+          .setValueContainsNull(nullability.getPart(1).isNullable());
+    }
+    for (int index = 0; index < type.getStruct().getFieldsCount(); index++) {
+      DataType.StructField.Builder field = result.getStructBuilder().getFieldsBuilder(index);
+      field
+          .setDataType(applyNullability(field.getDataType(), nullability.getPart(index)))
+          .setNullable(nullability.getPart(index).isNullable());
+    }
+    return result.build();
   }
 
   public static DataType createStruct(List<DataType.StructField> fields) {

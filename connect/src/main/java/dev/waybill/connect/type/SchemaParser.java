@@ -6,6 +6,7 @@ import com.google.gson.JsonParser;
 import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.error.WaybillException;
 import dev.waybill.sql.frontend.binder.SparkVocabulary;
+import dev.waybill.sql.frontend.nullability.Nullability;
 import dev.waybill.sql.frontend.parser.SqlException;
 import dev.waybill.sql.frontend.parser.SqlParser.ColumnDefinitionContext;
 import dev.waybill.sql.frontend.parser.SqlParser.DataTypeContext;
@@ -55,9 +56,10 @@ public final class SchemaParser {
   }
 
   private static DataType resolveFirstType(ParserRuleContext syntax) {
-    return DataTypes.encodeType(
-        SparkVocabulary.resolveDataType(
-            Syntax.findNodes(syntax, DataTypeContext.class).getFirst()));
+    DataTypeContext type = Syntax.findNodes(syntax, DataTypeContext.class).getFirst();
+    return DataTypes.applyNullability(
+        DataTypes.encodeType(SparkVocabulary.resolveDataType(type)),
+        Nullability.ofDeclaredType(type));
   }
 
   private static DataType resolveColumns(StatementContext statement) {

@@ -5,6 +5,7 @@ import dev.waybill.common.error.WaybillException;
 import dev.waybill.common.setting.DialectOptions;
 import dev.waybill.common.setting.QuerySettings;
 import dev.waybill.common.type.Type;
+import dev.waybill.sql.frontend.nullability.NullabilityTracker;
 import dev.waybill.sql.frontend.parser.SqlParser.SelectClauseContext;
 import dev.waybill.sql.frontend.parser.SqlParser.SelectItemContext;
 import dev.waybill.sql.frontend.parser.SqlParser.StatementContext;
@@ -20,6 +21,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.antlr.v4.runtime.ParserRuleContext;
+import org.apache.spark.connect.proto.DataType;
 
 /** Quotes, splits and parses pieces of Spark SQL. */
 public final class SqlText {
@@ -53,6 +55,17 @@ public final class SqlText {
 
   public static String formatCast(String sql, Type type) {
     return "CAST(" + sql + " AS " + DataTypes.formatType(type) + ")";
+  }
+
+  /** {@code nullability} is the text of {@link NullabilityTracker#DECLARATION_NAME}. */
+  public static String declareNullability(String sql, String nullability) {
+    return "%s(%s, '%s')".formatted(NullabilityTracker.DECLARATION_NAME, sql, nullability);
+  }
+
+  /** Declares the nested nullability of {@code type}, unless it allows NULL everywhere. */
+  public static String declareParts(String sql, DataType type) {
+    String parts = DataTypes.decodeNullability(type, true).formatText().substring(1);
+    return parts.contains("!") ? declareNullability(sql, "=" + parts) : sql;
   }
 
   public static String formatStruct(List<String> names, List<String> values) {

@@ -19,9 +19,11 @@ import dev.waybill.sql.frontend.parser.SqlParser.StatementContext;
 import dev.waybill.sql.frontend.parser.StatementParser;
 import dev.waybill.sql.frontend.parser.Syntax;
 import dev.waybill.sql.frontend.parser.TableReferences;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -36,14 +38,28 @@ public final class SqlFrontend {
   public static AnalyzedStatement analyzeStatement(String sql, AnalysisContext context) {
     StatementContext statement = StatementParser.parseStatement(sql, context.dialect());
     return bindStatement(
-        statement, context, new StatementParameters(statement, context.parameters()));
+        statement,
+        context,
+        new StatementParameters(statement, context.parameters()),
+        StatementBinder::bindStatement);
   }
 
   /** Analyzes {@code sql} without the values of its parameters. */
   public static StatementDescription describeStatement(String sql, AnalysisContext context) {
     StatementContext statement = StatementParser.parseStatement(sql, context.dialect());
     var parameters = new StatementParameters(statement, null);
-    AnalyzedStatement analyzed = bindStatement(statement, context, parameters);
+    List<String> nullability = new ArrayList<>();
+    AnalyzedStatement analyzed =
+        bindStatement(
+            statement,
+            context,
+            parameters,
+            binder -> {
+              AnalyzedStatement result = binder.bindStatement();
+              nullability.clear();
+              binder.getResultNullability().forEach(column -> nullability.add(column.formatText()));
+              return result;
+            });
     List<Field> resultFields =
         switch (analyzed) {
           case AnalyzedStatement.Query query -> query.fields();
@@ -60,17 +76,22 @@ public final class SqlFrontend {
             : resultFields.stream().map(Field::name).toList(),
         parameters.getFields(),
         parameters.getExactNames(),
-        parameters.getComparedNames());
+        parameters.getComparedNames(),
+        nullability);
   }
 
   private static AnalyzedStatement bindStatement(
-      StatementContext statement, AnalysisContext context, StatementParameters parameters) {
+      StatementContext statement,
+      AnalysisContext context,
+      StatementParameters parameters,
+      Function<StatementBinder, AnalyzedStatement> action) {
     try {
       return parameters.bindWithNumbers(
           context.dialect(),
           () ->
               SqlException.attachPosition(
-                  statement, new StatementBinder(statement, context, parameters)::bindStatement));
+                  statement,
+                  () -> action.apply(new StatementBinder(statement, context, parameters))));
     } catch (StackOverflowError _) {
       // Each limit fits the stack, but nested views can multiply the limits.
       throw new SqlException(

@@ -11,6 +11,7 @@ import dev.waybill.sql.frontend.binder.RootQueryBinder;
 import dev.waybill.sql.frontend.binder.ShowBinder;
 import dev.waybill.sql.frontend.binder.StatementParameters;
 import dev.waybill.sql.frontend.binder.WriteBinder;
+import dev.waybill.sql.frontend.nullability.Nullability;
 import dev.waybill.sql.frontend.parser.SqlParser;
 import dev.waybill.sql.frontend.parser.SqlParser.AddPartitionsContext;
 import dev.waybill.sql.frontend.parser.SqlParser.CommentOptionContext;
@@ -109,6 +110,13 @@ final class StatementBinder {
       default ->
           throw new IllegalArgumentException("Unexpected statement: " + statement.getClass());
     };
+  }
+
+  /** Valid after {@link #bindStatement}. */
+  List<Nullability> getResultNullability() {
+    return statement instanceof QueryStatementContext query
+        ? queries.getNullability(query.query())
+        : List.of();
   }
 
   private String resolveSchema(NameContext schema) {

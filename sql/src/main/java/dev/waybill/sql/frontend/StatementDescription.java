@@ -17,10 +17,13 @@ import java.util.Set;
  *     wider type
  * @param comparedParameterNames the parameters that are only compared. A rounded double fails the
  *     query if the rounding can change a comparison
+ * @param resultNullability for a query in Spark SQL, the text of each result field's {@code
+ *     Nullability}
  */
 public record StatementDescription(
     List<Field> resultFields,
     List<String> writtenNames,
     List<Field> parameters,
     Set<String> exactParameterNames,
-    Set<String> comparedParameterNames) {}
+    Set<String> comparedParameterNames,
+    List<String> resultNullability) {}

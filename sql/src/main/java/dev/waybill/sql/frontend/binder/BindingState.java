@@ -14,6 +14,7 @@ import dev.waybill.plan.expression.Literal;
 import dev.waybill.plan.node.PlanNode;
 import dev.waybill.plan.node.Project;
 import dev.waybill.sql.frontend.algebra.ColumnFactory;
+import dev.waybill.sql.frontend.nullability.NullabilityTracker;
 import dev.waybill.sql.frontend.parser.SqlLimits;
 import dev.waybill.sql.frontend.parser.SqlParser.QueryContext;
 import dev.waybill.sql.frontend.parser.TableReferences;
@@ -56,6 +57,7 @@ final class BindingState {
   private final Set<Column> ordinalColumns = new HashSet<>();
   private final IdentityHashMap<ParserRuleContext, Integer> callIndexes = new IdentityHashMap<>();
   private final Set<String> activeFunctions = new HashSet<>();
+  private final NullabilityTracker nullability;
   private @Nullable ValueSampler sampler;
   private DialectRules rules;
   private DialectOptions options;
@@ -79,6 +81,9 @@ final class BindingState {
     this.views = views;
     this.submissionTime = submissionTime;
     this.parameters = parameters;
+    nullability =
+        new NullabilityTracker(
+            parameters.isOnlyDescribed() && dialect.language() == DialectOptions.Language.SPARK);
   }
 
   /**
@@ -141,6 +146,30 @@ final class BindingState {
 
   LocalRandomValues getLocalRandomValues() {
     return localRandomValues;
+  }
+
+  NullabilityTracker getNullability() {
+    return nullability;
+  }
+
+  /** Records the nullability of the columns of a query or of a star among arguments. */
+  void recordColumns(ParserRuleContext syntax, List<NamedColumn> columns) {
+    if (nullability.isEnabled()) {
+      nullability.recordColumns(syntax, listReadableValues(columns));
+    }
+  }
+
+  /** Records that an outer join or a grouping set can make {@code columns} NULL. */
+  void markNullable(List<NamedColumn> columns) {
+    if (nullability.isEnabled()) {
+      listReadableValues(columns)
+          .forEach(value ->
+              nullability.recordValue(value, () -> nullability.getValue(value).withNullable(true)));
+    }
+  }
+
+  private static List<Expression> listReadableValues(List<NamedColumn> columns) {
+    return columns.stream().filter(NamedColumn::isReadable).map(NamedColumn::getValue).toList();
   }
 
   ColumnLineage getLineage() {

@@ -4,6 +4,7 @@ import static dev.waybill.function.FunctionRegistry.resolveCall;
 import static dev.waybill.sql.frontend.parser.SqlException.attachPosition;
 import static dev.waybill.sql.frontend.parser.SqlException.createInvalid;
 
+import dev.waybill.common.setting.DialectOptions;
 import dev.waybill.common.type.Type;
 import dev.waybill.function.NumericParameters;
 import dev.waybill.function.SpecialForms;
@@ -142,6 +143,11 @@ final class ExpressionBinder {
                                   () -> getState().getExpressionRules().bindNode(this, node)));
           SqlLimits.checkExpression(expression);
           TypeNames.checkDepth(expression.type());
+          if (getState().getOptions().language() == DialectOptions.Language.SPARK) {
+            getState()
+                .getNullability()
+                .recordExpression(node, expression, getState().getOptions().isAnsi());
+          }
           // A cast to the same type, which the optimizer removes, marks a key that the statement
           // spells out, and makes a plain string of a CHAR column.
           return !(node instanceof ColumnReferenceContext)
@@ -249,7 +255,13 @@ final class ExpressionBinder {
 
   /** Resolves a prefix of {@code parts} as a column, and the rest as its fields. */
   Optional<NamedColumn> findColumn(List<String> parts) {
-    return scope.resolveName(parts, isShadowed, getState().getExpressionRules()::selectField);
+    return scope.resolveName(parts, isShadowed, this::selectField);
+  }
+
+  private Expression selectField(Expression container, String name) {
+    Expression field = getState().getExpressionRules().selectField(container, name);
+    getState().getNullability().recordField(field, container, name);
+    return field;
   }
 
   Optional<Expression> findValue(List<String> parts) {

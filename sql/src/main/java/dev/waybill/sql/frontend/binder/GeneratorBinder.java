@@ -22,6 +22,7 @@ import dev.waybill.plan.node.Unnest;
 import dev.waybill.sql.frontend.algebra.ColumnFactory;
 import dev.waybill.sql.frontend.algebra.Decorrelator;
 import dev.waybill.sql.frontend.binder.DeferredValue.GeneratorValue;
+import dev.waybill.sql.frontend.nullability.NullabilityTracker;
 import dev.waybill.sql.frontend.parser.SqlLimits;
 import dev.waybill.sql.frontend.parser.SqlParser.ArgumentsContext;
 import dev.waybill.sql.frontend.parser.Syntax;
@@ -107,9 +108,13 @@ final class GeneratorBinder {
         isOrdered ? order : List.of());
   }
 
-  private static Expression computeValue(PlanBuilder builder, Expression value) {
+  private Expression computeValue(PlanBuilder builder, Expression value) {
     Column column = builder.computeColumn(NanosecondRange.encodeChoice(value));
-    return NanosecondRange.dropsNanoseconds(value) ? NanosecondRange.decodeChoice(column) : column;
+    Expression result =
+        NanosecondRange.dropsNanoseconds(value) ? NanosecondRange.decodeChoice(column) : column;
+    NullabilityTracker tracker = binder.getState().getNullability();
+    tracker.recordValue(result, () -> tracker.getValue(value));
+    return result;
   }
 
   /** Returns the generated columns, with their default names if there are no {@code aliases}. */
@@ -125,6 +130,14 @@ final class GeneratorBinder {
           case "json_tuple" -> bindJsonTuple(arguments);
           default -> bindCollection(arguments);
         };
+    binder
+        .getState()
+        .getNullability()
+        .recordGenerator(
+            name,
+            Syntax.getPositionalArguments(argumentSyntax),
+            Lists.map(columns, NamedColumn::getValue),
+            isOuter);
     if (aliases.isEmpty()) {
       return columns;
     } else if (aliases.size() != columns.size()) {

@@ -6,6 +6,7 @@ import dev.waybill.common.type.Type;
 import dev.waybill.plan.expression.Expression;
 import dev.waybill.plan.expression.Literal;
 import dev.waybill.plan.node.PlanNode;
+import dev.waybill.sql.frontend.nullability.NullabilityTracker;
 import dev.waybill.sql.frontend.parser.SqlParser.ExpressionContext;
 import dev.waybill.sql.frontend.parser.SqlParser.FunctionCallContext;
 import dev.waybill.sql.frontend.parser.SqlParser.InlineRowsContext;
@@ -44,6 +45,13 @@ final class InlineTableBinder {
             .mapToObj(
                 index -> NamedColumn.of(names.get(index), table.columns().get(index).getValue()))
             .toList();
+    NullabilityTracker tracker = queries.getState().getNullability();
+    for (int index = 0; index < columns.size(); index++) {
+      int columnIndex = index;
+      Expression column = columns.get(index).getValue();
+      tracker.recordValue(
+          column, () -> tracker.mergeFields(syntax.expression(), columnIndex, column.type()));
+    }
     return new Relation(
         plan,
         columns,

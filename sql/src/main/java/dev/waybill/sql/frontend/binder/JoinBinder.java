@@ -344,6 +344,12 @@ final class JoinBinder {
   }
 
   private Relation createResult(JoinType type, PlanNode plan) {
+    if (type == JoinType.RIGHT || type == JoinType.FULL) {
+      state.markNullable(left.columns());
+    }
+    if (type == JoinType.LEFT || type == JoinType.FULL) {
+      state.markNullable(right.columns());
+    }
     boolean isLeftOnly = type == JoinType.LEFT_SEMI || type == JoinType.LEFT_ANTI;
     return new Relation(
         plan,

@@ -13,9 +13,11 @@ import dev.waybill.plan.expression.CoreFunction;
 import dev.waybill.plan.expression.Expression;
 import dev.waybill.plan.expression.Expressions;
 import dev.waybill.plan.expression.Literal;
+import dev.waybill.plan.node.PlanNode;
 import dev.waybill.sql.frontend.algebra.ColumnFactory;
 import dev.waybill.sql.frontend.algebra.Decorrelator;
 import dev.waybill.sql.frontend.binder.DeferredValue.AggregateValue;
+import dev.waybill.sql.frontend.nullability.NullabilityTracker;
 import dev.waybill.sql.frontend.parser.SqlException;
 import dev.waybill.sql.frontend.parser.SqlLimits;
 import dev.waybill.sql.frontend.parser.SqlParser.AliasedExpressionContext;
@@ -143,10 +145,18 @@ final class PivotBinder {
     var builder = new PlanBuilder(state, scope);
     List<Expression> keyValues = Lists.map(keys, NamedColumn::getValue);
     new AggregationPlanner(state, scope, builder, keyValues, List.of(keyValues)).addAggregation();
-    return Relation.of(
-            builder.projectExpressions(Lists.map(columns, NamedColumn::getValue)),
-            Lists.map(columns, NamedColumn::name))
-        .withNames("", List.of());
+    PlanNode plan = builder.projectExpressions(Lists.map(columns, NamedColumn::getValue));
+    NullabilityTracker tracker = state.getNullability();
+    for (int index = 0; index < columns.size(); index++) {
+      boolean isKey = index < keys.size();
+      Expression source =
+          (isKey ? keys.get(index) : measures.get((index - keys.size()) % measures.size()))
+              .getValue();
+      tracker.recordValue(
+          plan.outputs().get(index),
+          () -> tracker.getValue(source).addNulls(!isKey && mode == CellMode.NULL_IF_EMPTY));
+    }
+    return Relation.of(plan, Lists.map(columns, NamedColumn::name)).withNames("", List.of());
   }
 
   private void addReferences(ParserRuleContext syntax) {
@@ -247,6 +257,7 @@ final class PivotBinder {
               .noneMatch(column -> scope.getDeferredValue(column) instanceof AggregateValue)) {
             throw createInvalid(item, "An expression of PIVOT requires an aggregate function");
           }
+          state.getNullability().recordAlias(value, item.expression());
           return NamedColumn.of(
               findAlias(item)
                   .orElseGet(() ->

@@ -68,12 +68,15 @@ final class QueryBinder {
         () ->
             bindNested(() -> {
               declareCommonTables(query.with(), outerScope);
-              return applyNameRules(
-                  new LimitBinder(this)
-                      .applyLimit(
-                          bindOrderedBody(query, query.orderBy(), outerScope),
-                          query.limit(),
-                          query.offset()));
+              Relation result =
+                  applyNameRules(
+                      new LimitBinder(this)
+                          .applyLimit(
+                              bindOrderedBody(query, query.orderBy(), outerScope),
+                              query.limit(),
+                              query.offset()));
+              state.recordColumns(query, result.columns());
+              return result;
             }));
   }
 

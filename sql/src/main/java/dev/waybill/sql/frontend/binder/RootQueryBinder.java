@@ -6,6 +6,7 @@ import dev.waybill.common.setting.DialectOptions;
 import dev.waybill.common.type.Field;
 import dev.waybill.common.type.PaddedColumn;
 import dev.waybill.plan.node.PlanNode;
+import dev.waybill.sql.frontend.nullability.Nullability;
 import dev.waybill.sql.frontend.parser.SqlParser.CreateContext;
 import dev.waybill.sql.frontend.parser.SqlParser.CreateFunctionContext;
 import dev.waybill.sql.frontend.parser.SqlParser.NameContext;
@@ -124,6 +125,14 @@ public final class RootQueryBinder {
 
   public boolean isExternalTable(String name) {
     return ExternalTables.findView(state, name).isPresent();
+  }
+
+  /**
+   * Returns the columns of the bound {@code query}, or none unless it is Spark SQL that is only
+   * described.
+   */
+  public List<Nullability> getNullability(QueryContext query) {
+    return state.getNullability().getColumns(query);
   }
 
   public BoundQuery bindQuery(QueryContext query) {

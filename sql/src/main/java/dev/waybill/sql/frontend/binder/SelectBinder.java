@@ -312,8 +312,24 @@ final class SelectBinder {
           NanosecondRange.dropsNanoseconds(item.getValue())
               ? NanosecondRange.decodeChoice(column)
               : NarrowedValues.narrowValue(column, item.getValue().type());
+      binder
+          .getState()
+          .getNullability()
+          .recordValue(
+              value,
+              () ->
+                  selectList
+                      .getNullability(item)
+                      .addNulls(
+                          selectList.hasGroupingSets() && containsComputedKey(item.getValue())));
       columns.add(NamedColumn.of(item.name(), value).withDuplication(item.duplication()));
     }
     return columns;
+  }
+
+  private boolean containsComputedKey(Expression value) {
+    return !value.arguments().isEmpty()
+        && (groupKeys.contains(value)
+            || value.arguments().stream().anyMatch(this::containsComputedKey));
   }
 }

@@ -6,6 +6,8 @@ import static dev.waybill.sql.frontend.parser.SqlException.createInvalid;
 import dev.waybill.function.SpecialForms;
 import dev.waybill.plan.expression.Expression;
 import dev.waybill.plan.expression.Literal;
+import dev.waybill.sql.frontend.nullability.Nullability;
+import dev.waybill.sql.frontend.nullability.NullabilityTracker;
 import dev.waybill.sql.frontend.parser.SqlParser;
 import dev.waybill.sql.frontend.parser.SqlParser.ColumnReferenceContext;
 import dev.waybill.sql.frontend.parser.SqlParser.ExpressionItemContext;
@@ -22,6 +24,7 @@ import dev.waybill.sql.frontend.parser.SqlParser.UnaryContext;
 import dev.waybill.sql.frontend.parser.Syntax;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -38,6 +41,8 @@ final class SelectList {
 
   private final List<ParserRuleContext> groupingSetKeys;
   private final Set<Expression> groupedItemValues = new HashSet<>();
+  private final IdentityHashMap<NamedColumn, Nullability> nullabilityByItem =
+      new IdentityHashMap<>();
   private boolean hasStar;
 
   /** Without a SELECT clause, the list is {@code *}. */
@@ -46,6 +51,9 @@ final class SelectList {
     this.groupingSetKeys = GroupByBinder.listGroupingSetKeys(select.groupBy());
     this.binder = binder;
     this.scope = binder.getScope();
+    if (!groupingSetKeys.isEmpty()) {
+      binder.getState().markNullable(scope.getInput().columns());
+    }
     if (syntax == null) {
       items.addAll(AddedColumns.selectOutputs(select, scope.listInputColumns(List.of())));
       AddedColumns.moveToEnd(items);
@@ -71,6 +79,15 @@ final class SelectList {
 
   List<NamedColumn> getItems() {
     return items;
+  }
+
+  Nullability getNullability(NamedColumn item) {
+    Nullability own = nullabilityByItem.get(item);
+    return own != null ? own : binder.getState().getNullability().getValue(item.getValue());
+  }
+
+  boolean hasGroupingSets() {
+    return !groupingSetKeys.isEmpty();
   }
 
   List<Expression> getValues() {
@@ -151,7 +168,16 @@ final class SelectList {
     generated.orElse(List.of()).stream()
         .filter(column -> !yieldsToAliases || scope.findAlias(column.name()).isEmpty())
         .forEach(this::addAlias);
-    return generated.orElseGet(() -> List.of(bindItem(syntax)));
+    if (generated.isPresent()) {
+      return generated.get();
+    }
+    NamedColumn item = bindItem(syntax);
+    NullabilityTracker tracker = binder.getState().getNullability();
+    if (tracker.isEnabled()) {
+      tracker.recordAlias(item.getValue(), syntax.expression());
+      nullabilityByItem.put(item, tracker.getExpression(syntax.expression()));
+    }
+    return List.of(item);
   }
 
   private void addAlias(NamedColumn item) {

@@ -18,6 +18,7 @@ import dev.waybill.plan.node.Project;
 import dev.waybill.plan.node.Union;
 import dev.waybill.sql.frontend.algebra.ColumnFactory;
 import dev.waybill.sql.frontend.algebra.LogicalPlans;
+import dev.waybill.sql.frontend.nullability.Nullability;
 import dev.waybill.sql.frontend.parser.SqlParser.IntersectOperatorContext;
 import dev.waybill.sql.frontend.parser.SqlParser.IntersectionContext;
 import dev.waybill.sql.frontend.parser.SqlParser.QueryContext;
@@ -34,6 +35,7 @@ import java.util.Map;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Lowers UNION, INTERSECT and EXCEPT to unions, aggregates, windows and joins. */
 final class SetOperationBinder {
@@ -110,7 +112,8 @@ final class SetOperationBinder {
     state.traceParameters(union.outputs(), Lists.map(inputs, PlanNode::outputs));
     return createResult(
         operator.ALL() != null ? union : LogicalPlans.createDistinct(union, union.outputs()),
-        alignedOperands);
+        alignedOperands,
+        /* joinType= */ null);
   }
 
   /** With ALL, the n-th copy of a left row matches the n-th copy of the equal right row. */
@@ -129,11 +132,12 @@ final class SetOperationBinder {
             left,
             right,
             LogicalPlans.createNullSafeEqualities(left.outputs(), right.outputs()));
-    return createResult(state.checkDepth(join), operands);
+    return createResult(state.checkDepth(join), operands, type);
   }
 
   /** A column that is the keyword NULL in every operand stays untyped. */
-  private Relation createResult(PlanNode plan, List<Relation> operands) {
+  private Relation createResult(
+      PlanNode plan, List<Relation> operands, @Nullable JoinType joinType) {
     List<Column> outputs = plan.outputs();
     state.getLineage().addAliases(outputs, operands.getFirst().getValues());
     List<NamedColumn> columns = new ArrayList<>();
@@ -157,9 +161,31 @@ final class SetOperationBinder {
           output.type().equals(Type.HUGEINT) && hasNanosecondChoice(operands, index)
               ? NanosecondRange.decodeChoice(output)
               : output;
+      state
+          .getNullability()
+          .recordValue(
+              value,
+              () ->
+                  deriveNullability(
+                      Lists.map(operands, operand -> operand.columns().get(index).getValue()),
+                      value.type(),
+                      joinType));
       columns.add(NamedColumn.of(name, isUntyped ? TypeCoercion.UNTYPED_NULL : value));
     }
     return new Relation(plan, columns, List.of());
+  }
+
+  /** {@code joinType} is null for a union. */
+  private Nullability deriveNullability(
+      List<Expression> values, Type type, @Nullable JoinType joinType) {
+    Nullability merged = state.getNullability().mergeValues(values, type);
+    return joinType == null
+        ? merged
+        : merged.withNullable(
+            (joinType == JoinType.LEFT_ANTI ? values.subList(0, 1) : values)
+                .stream()
+                    .allMatch(value ->
+                        state.getNullability().mergeValues(List.of(value), type).isNullable()));
   }
 
   /** Two maps may or may not be equal if only the order of their entries differs. */

@@ -36,7 +36,9 @@ final class SparkArguments {
     List<NamedColumn> fields = new ArrayList<>();
     for (ArgumentContext argument : Syntax.getArguments(arguments)) {
       if (argument.ARGUMENT_STAR() != null) {
-        fields.addAll(StarColumns.listColumns(binder, argument.name(), argument));
+        List<NamedColumn> columns = StarColumns.listColumns(binder, argument.name(), argument);
+        binder.getState().recordColumns(argument, columns);
+        fields.addAll(columns);
       } else if (argument.field != null) {
         fields.add(
             NamedColumn.of(

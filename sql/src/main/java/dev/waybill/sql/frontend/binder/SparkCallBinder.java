@@ -5,12 +5,14 @@ import dev.waybill.common.type.ListType;
 import dev.waybill.common.type.StructType;
 import dev.waybill.common.type.Type;
 import dev.waybill.function.ConstantFolder;
+import dev.waybill.function.TypeCoercion;
 import dev.waybill.function.dialect.Dialect;
 import dev.waybill.function.spark.library.HigherOrderCall;
 import dev.waybill.plan.expression.Call;
 import dev.waybill.plan.expression.Expression;
 import dev.waybill.plan.expression.Expressions;
 import dev.waybill.plan.expression.Literal;
+import dev.waybill.sql.frontend.nullability.NullabilityTracker;
 import dev.waybill.sql.frontend.parser.SqlException;
 import dev.waybill.sql.frontend.parser.SqlParser.ColumnReferenceContext;
 import dev.waybill.sql.frontend.parser.SqlParser.ExpressionContext;
@@ -133,8 +135,11 @@ record SparkCallBinder(ExpressionBinder binder, FunctionCallContext call) {
         lambdas.add(
             new HigherOrderCall.Lambda(
                 names.size(),
-                parameters ->
-                    new LambdaBinder(binder).bindBody(names, parameters, argument.expression())));
+                parameters -> {
+                  binder.getState().getNullability().recordParameters(call, parameters);
+                  return new LambdaBinder(binder)
+                      .bindBody(names, parameters, argument.expression());
+                }));
       } else if (lambdas.isEmpty()) {
         values.add(binder.bindExpression(Syntax.getPositionalArgument(argument)));
       } else {
@@ -148,6 +153,24 @@ record SparkCallBinder(ExpressionBinder binder, FunctionCallContext call) {
         .bindCall();
   }
 
+  /** Binds a call by which Spark Connect states the nullability of a value. */
+  private Expression bindDeclaration(String name) {
+    FunctionBinder.rejectAggregateClauses(call);
+    List<Expression> values =
+        Lists.map(Syntax.getPositionalArguments(call.arguments()), binder::bindExpression);
+    if (values.size() != 2) {
+      throw SqlException.createInvalid(call, name + " requires 2 arguments");
+    }
+    Dialect dialect = binder.getState().getDialect();
+    return name.equals(NullabilityTracker.DECLARATION_NAME)
+        ? values.getFirst()
+        : dialect.resolveCall(
+            "if",
+            dialect.resolveCall("isnull", values.getFirst()),
+            TypeCoercion.VOID_NULL,
+            values.getLast());
+  }
+
   private Expression bindScalarCall(String name) {
     Dialect dialect = binder.getState().getDialect();
     if (HigherOrderCall.NAMES.contains(name) && Syntax.getArguments(call.arguments()).size() > 1) {
@@ -155,6 +178,9 @@ record SparkCallBinder(ExpressionBinder binder, FunctionCallContext call) {
     } else if (name.equals(PythonCallBinder.ROW_WISE_NAME)
         || name.equals(PythonCallBinder.STREAM_NAME)) {
       return PythonCallBinder.bindCall(binder, call, name);
+    } else if (name.equals(NullabilityTracker.DECLARATION_NAME)
+        || name.equals(NullabilityTracker.UNLESS_NULL_NAME)) {
+      return bindDeclaration(name);
     } else if (SESSION_FUNCTIONS.contains(name) && call.arguments() == null) {
       return Literal.of(
           Type.VARCHAR,

@@ -7,6 +7,7 @@ import com.google.common.math.BigIntegerMath;
 import dev.waybill.common.type.Type;
 import dev.waybill.plan.expression.Literal;
 import dev.waybill.sql.frontend.algebra.Decorrelator;
+import dev.waybill.sql.frontend.nullability.Nullability;
 import dev.waybill.sql.frontend.parser.SqlException;
 import dev.waybill.sql.frontend.parser.SqlParser;
 import dev.waybill.sql.frontend.parser.SqlParser.ExpressionContext;
@@ -122,6 +123,10 @@ final class SparkFromBinder {
         .getState()
         .getLocalRandomValues()
         .addRange(series.plan(), rowCount.max(BigInteger.ZERO).longValueExact(), partitionCount);
+    queries
+        .getState()
+        .getNullability()
+        .recordValue(series.getValues().getFirst(), () -> Nullability.REQUIRED);
     return series.withNames("", List.of("id"));
   }
 

@@ -1,6 +1,7 @@
 package dev.waybill.sql.frontend.binder;
 
 import dev.waybill.common.type.StructType;
+import dev.waybill.plan.expression.Expression;
 import dev.waybill.sql.frontend.parser.SqlException;
 import dev.waybill.sql.frontend.parser.SqlParser.NameContext;
 import dev.waybill.sql.frontend.parser.Syntax;
@@ -26,7 +27,7 @@ final class StarColumns {
       columns =
           SqlException.attachPosition(name, () -> binder.findValue(parts))
               .filter(value -> value.type() instanceof StructType)
-              .map(NestedValueBinder::listFields)
+              .map(struct -> listFields(binder.getState(), struct))
               .orElseGet(() -> scope.listOuterColumns(parts));
     }
     if (columns.isEmpty()) {
@@ -38,5 +39,12 @@ final class StarColumns {
               : Suggestions.describeUnknownName("Table alias", name.getText(), tables));
     }
     return columns;
+  }
+
+  static List<NamedColumn> listFields(BindingState state, Expression struct) {
+    List<NamedColumn> fields = NestedValueBinder.listFields(struct);
+    fields.forEach(
+        field -> state.getNullability().recordField(field.getValue(), struct, field.name()));
+    return fields;
   }
 }

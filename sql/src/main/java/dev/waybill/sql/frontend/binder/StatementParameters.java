@@ -63,6 +63,10 @@ public final class StatementParameters {
     }
   }
 
+  boolean isOnlyDescribed() {
+    return values == null;
+  }
+
   /** Returns the names and implied types. Valid after the statement is bound. */
   public List<Field> getFields() {
     // Clients bind by position, so $1 comes first wherever it occurs.

@@ -10,6 +10,7 @@ import dev.waybill.function.ConstantFolder;
 import dev.waybill.function.SpecialForms;
 import dev.waybill.plan.expression.Expression;
 import dev.waybill.plan.expression.Literal;
+import dev.waybill.sql.frontend.nullability.Nullability;
 import dev.waybill.sql.frontend.parser.SqlException;
 import dev.waybill.sql.frontend.parser.SqlParser.ColumnReferenceContext;
 import dev.waybill.sql.frontend.parser.SqlParser.ExpressionContext;
@@ -49,6 +50,7 @@ final class TimeWindows {
   private final Scope outerScope;
   private final Map<String, Expression> values = new HashMap<>();
   private Relation rows;
+  private boolean isSliding;
 
   private TimeWindows(
       QueryBinder queries,
@@ -155,6 +157,7 @@ final class TimeWindows {
             .anyMatch(StarItemContext.class::isInstance)) {
       throw SqlException.createUnsupported(call, "A time window beside *");
     }
+    state.getNullability().recordValue(getValue("window"), () -> Nullability.of(isSliding));
     columns.add(NamedColumn.of(name, getValue("window")));
     return new Relation(rows.plan(), columns, List.of());
   }
@@ -173,7 +176,8 @@ final class TimeWindows {
               .formatted(MAX_OVERLAP_COUNT));
     }
     addTemplate("first", "t - pmod(t - %dL, %dL)".formatted(offset, slide));
-    if (slide < length) {
+    isSliding = slide < length;
+    if (isSliding) {
       Relation slides =
           queries.bindQuery(
               ((QueryStatementContext)

@@ -110,6 +110,19 @@ final class UnpivotBinder {
     }
     List<Column> outputs = state.getColumnFactory().createColumns(projections.getFirst());
     state.getLineage().addAliases(outputs, retainedValues);
+    for (int index = 0; index < outputs.size(); index++) {
+      Column output = outputs.get(index);
+      int valueIndex = index - retained.size() - 1;
+      List<Expression> sources =
+          index < retained.size()
+              ? List.of(retained.get(index).getValue())
+              : valueIndex < 0
+                  ? List.of()
+                  : Lists.map(entries, entry -> entry.values().get(valueIndex));
+      state
+          .getNullability()
+          .recordValue(output, () -> state.getNullability().mergeValues(sources, output.type()));
+    }
     List<Column> requiredValues =
         includesNulls ? List.of() : outputs.subList(retained.size() + 1, outputs.size());
     PlanNode plan =
