@@ -49,3 +49,15 @@ and a single file gets random bytes before its footer.
 
 S3 accepts no part under 5 MiB but the last, so it cannot join small files, and the client must relay them into a single file. In a loaded night, by the mean file size of each result, 0.77 of 5.1 GB
 were in files under 8 MiB, and 0.56 in files under 5 MiB. The threshold was not lowered, since that would also lower the largest file from 80 to 50 GB.
+
+## Many small results
+
+Copying the loaded night's results after its end took 48 s, or 8% of the night. I had blamed the relayed bytes, but an upload under the output's lease is six
+requests in sequence, and only four uploads ran at a time, to bound their buffers. The bound is now in bytes. Results under 1 MiB also came through the coordinator; now only those of `waybill sql` and `waybill result` do, to save a round trip.
+
+| The 300 results of a night at scale 1 (27 MB), saved after its end through the model of S3 | Seconds, alternately, on a loaded host |
+|---|---|
+| Four uploads at a time | 26.0, 25.7, 26.0 |
+| **32 MB of buffers, and no result through the coordinator** | 13.3, 12.8, 13.1 |
+
+A client that follows the run saves each result when its query ends, so only the last results can delay it.

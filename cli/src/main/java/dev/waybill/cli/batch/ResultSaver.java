@@ -17,6 +17,9 @@ import org.slf4j.LoggerFactory;
 
 /** Chooses the form of each result in an output directory, and its path there. Thread-safe. */
 final class ResultSaver {
+  /** A smaller result is downloaded, which requires no listing and no rights on the store. */
+  private static final long MIN_COPIED_RESULT_BYTES = 1 << 20;
+
   private static final Set<ErrorCode> STORE_ERRORS =
       Set.of(
           ErrorCode.IO_ERROR,
@@ -60,7 +63,7 @@ final class ResultSaver {
     QueryResult result = query.requireResult();
     if (!output.isRemote()
         || isCopyRefused.get()
-        || result.computeSizeBytes() < WaybillClient.MIN_DIRECT_RESULT_BYTES
+        || result.computeSizeBytes() < MIN_COPIED_RESULT_BYTES
         || ParquetConcatenator.mayRequireRewriting(result.fields())) {
       return false;
     }

@@ -41,8 +41,11 @@ final class S3OutputWriter implements BatchOutputWriter {
   private static final int SUCCESS_FORMAT_VERSION = 1;
   private static final int CONCURRENT_REQUEST_COUNT = 16;
 
-  /** An upload buffers its parts in the client's small heap. */
-  private static final Semaphore UPLOAD_PERMITS = new Semaphore(4);
+  /**
+   * One permit per byte that the uploads buffer in the client's small heap: a part each at most.
+   */
+  private static final Semaphore UPLOAD_PERMITS =
+      new Semaphore(4 * ObjectWriter.MIN_COPIED_RANGE_BYTES, /* fair= */ true);
 
   /** The content of the success marker. */
   private record SuccessReport(int formatVersion, List<ObjectInfo> objects) {}
@@ -90,7 +93,8 @@ final class S3OutputWriter implements BatchOutputWriter {
 
   /** Makes the concatenation of {@code result} the entry {@code name}. */
   void copyFile(String name, StoredResult result) {
-    objectsByName.put(name, List.of(uploadObject(name, result::concatenateFiles)));
+    long size = result.files().stream().mapToLong(ObjectInfo::size).sum();
+    objectsByName.put(name, List.of(uploadObject(name, size, result::concatenateFiles)));
   }
 
   /**
@@ -259,21 +263,25 @@ final class S3OutputWriter implements BatchOutputWriter {
       if (e.getCode() != ErrorCode.IO_ERROR) {
         throw e;
       }
-      var _ = uploadObject(key, writer -> writer.transferRange(store, object, 0, object.size()));
+      var _ =
+          uploadObject(
+              key, object.size(), writer -> writer.transferRange(store, object, 0, object.size()));
     }
   }
 
   private ObjectInfo uploadFile(Path file, String key) {
     ObjectStore source = ObjectStores.open(file.toString());
-    return uploadObject(key, writer -> writer.copyObject(source, source.getObjectInfo("")));
+    ObjectInfo object = source.getObjectInfo("");
+    return uploadObject(key, object.size(), writer -> writer.copyObject(source, object));
   }
 
-  private ObjectInfo uploadObject(String key, Consumer<ObjectWriter> content) {
-    UPLOAD_PERMITS.acquireUninterruptibly();
+  private ObjectInfo uploadObject(String key, long size, Consumer<ObjectWriter> content) {
+    int bufferBytes = (int) Math.min(size, ObjectWriter.MIN_COPIED_RANGE_BYTES);
+    UPLOAD_PERMITS.acquireUninterruptibly(bufferBytes);
     try {
       return lease.writeObject(key, content);
     } finally {
-      UPLOAD_PERMITS.release();
+      UPLOAD_PERMITS.release(bufferBytes);
     }
   }
 

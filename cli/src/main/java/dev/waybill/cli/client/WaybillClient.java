@@ -53,8 +53,11 @@ import org.jspecify.annotations.Nullable;
 
 /** The client of the HTTP API. Methods block, are thread-safe and throw WaybillException. */
 public final class WaybillClient implements StatementService {
-  /** The coordinator sends a smaller result in less time than a further round trip takes. */
-  public static final long MIN_DIRECT_RESULT_BYTES = 1 << 20;
+  /**
+   * The coordinator sends a smaller result in less time than a further round trip takes. The many
+   * results of a run always bypass it.
+   */
+  private static final long MIN_DIRECT_INTERACTIVE_BYTES = 1 << 20;
 
   private static final Duration READ_TIMEOUT = Duration.ofSeconds(8);
   private static final String WAIT_PARAMETER = "?wait=1s";
@@ -268,15 +271,20 @@ public final class WaybillClient implements StatementService {
 
   /** Writes the whole result to {@code file}, atomically and durably. */
   public void downloadResult(QueryId queryId, Path file) {
-    downloadResult(getQuery(queryId), file);
+    downloadResult(getQuery(queryId), MIN_DIRECT_INTERACTIVE_BYTES, file);
   }
 
+  /** The same for a result of a run. */
   public void downloadResult(QueryInfo query, Path file) {
+    downloadResult(query, /* minDirectBytes= */ 0, file);
+  }
+
+  private void downloadResult(QueryInfo query, long minDirectBytes, Path file) {
     QueryResult result = query.requireResult();
     LocalFiles.writeAtomically(
         file,
         temporaryFile -> {
-          try (InputStream parts = openParts(query);
+          try (InputStream parts = openParts(query, minDirectBytes);
               OutputStream output = Files.newOutputStream(temporaryFile);
               var concatenator = new ParquetConcatenator(result.fields(), output)) {
             for (ResultFile part : result.getParts()) {
@@ -291,12 +299,25 @@ public final class WaybillClient implements StatementService {
   /** Writes the files of a result one by one, and passes each to {@code consumer}. */
   public void downloadResultFiles(
       QueryInfo query, IntFunction<Path> pathOfIndex, LocalFiles.FileAction consumer) {
+    downloadResultFiles(query, /* minDirectBytes= */ 0, pathOfIndex, consumer);
+  }
+
+  /** Passes each file of a result to {@code printer} as {@code file}, with the least latency. */
+  public void printResultFiles(QueryInfo query, Path file, LocalFiles.FileAction printer) {
+    downloadResultFiles(query, MIN_DIRECT_INTERACTIVE_BYTES, _ -> file, printer);
+  }
+
+  private void downloadResultFiles(
+      QueryInfo query,
+      long minDirectBytes,
+      IntFunction<Path> pathOfIndex,
+      LocalFiles.FileAction consumer) {
     List<ResultFile> files = query.requireResult().getParts();
     LocalFiles.runAction(
         "write",
         pathOfIndex.apply(0),
         _ -> {
-          try (InputStream parts = openParts(query)) {
+          try (InputStream parts = openParts(query, minDirectBytes)) {
             for (int index = 0; index < files.size(); index++) {
               Path file = pathOfIndex.apply(index);
               try (OutputStream output = Files.newOutputStream(file)) {
@@ -331,10 +352,10 @@ public final class WaybillClient implements StatementService {
         ResultLocations.class);
   }
 
-  private InputStream openParts(QueryInfo query) {
+  private InputStream openParts(QueryInfo query, long minDirectBytes) {
     String path = getQueryPath(query.queryId()) + "/result/parts";
     QueryResult result = query.requireResult();
-    return isStoreUnreachable || result.computeSizeBytes() < MIN_DIRECT_RESULT_BYTES
+    return isStoreUnreachable || result.computeSizeBytes() < minDirectBytes
         ? new ResumingDownload(connection, path, 0)
         : new DirectDownload(
             result.getParts(),

@@ -148,9 +148,9 @@ final class StatementRunner {
       // A signal ends the process without running the finally block.
       directory.toFile().deleteOnExit();
       file.toFile().deleteOnExit();
-      client.downloadResultFiles(
+      client.printResultFiles(
           query,
-          _ -> file,
+          file,
           _ ->
               ParquetFiles.readBatches(
                   List.of(file.toString()),

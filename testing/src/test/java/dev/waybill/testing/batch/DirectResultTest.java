@@ -77,6 +77,17 @@ class DirectResultTest {
   }
 
   @Test
+  void downloadsASmallResultFromTheStore(@TempDir Path output) throws IOException {
+    Path smallQuery = Files.writeString(directory.resolve("small.sql"), "FROM t LIMIT 30000");
+
+    tryRunFile(smallQuery, Map.of(), output.toString()).assertSuccess();
+
+    long fileBytes = Files.size(output.resolve("small.parquet"));
+    assertThat(fileBytes).isLessThan(1 << 20);
+    assertThat(coordinatorProxy.takeByteCount()).isLessThan(fileBytes / 10);
+  }
+
+  @Test
   void replacesALocalFileWithADirectoryAndBack(@TempDir Path output) {
     runQuery(Map.of(), output.toString());
     runQuery(Map.of(), output.toString(), SPLIT_OPTION);
@@ -161,6 +172,11 @@ class DirectResultTest {
 
   private static CommandProcess.Result tryRunQuery(
       Map<String, String> environment, String output, String... options) {
+    return tryRunFile(query, environment, output, options);
+  }
+
+  private static CommandProcess.Result tryRunFile(
+      Path sqlFile, Map<String, String> environment, String output, String... options) {
     var _ = coordinatorProxy.takeByteCount();
     try (var command =
         CommandProcess.startWithEnvironment(
@@ -168,11 +184,11 @@ class DirectResultTest {
             "run",
             "--coordinator=" + coordinatorProxy.getUrl(),
             "--secret-file=" + cluster.getDirectory().resolve("client.secret"),
-            "--run-id=sorted",
+            "--run-id=" + sqlFile.getFileName(),
             "--set=shuffle.partitions=2",
             "--output=" + output,
             List.of(options),
-            query)) {
+            sqlFile)) {
       return command.waitForExit();
     }
   }
