@@ -3,6 +3,7 @@ package dev.waybill.storage.store;
 import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.error.WaybillException;
 import dev.waybill.common.io.PrivateFiles;
+import dev.waybill.common.thread.BlockingListener;
 import dev.waybill.common.thread.TaskState;
 import dev.waybill.common.thread.TaskTimer;
 import dev.waybill.storage.store.FileVersions.FileStatus;
@@ -422,7 +423,8 @@ final class DirectoryStore implements DatedStore {
 
     @Override
     public ObjectInfo commit() {
-      try (var _ = TaskTimer.enterState(TaskState.STORE)) {
+      // A synchronization also waits for the writeback of other files, so another task may run.
+      try (var _ = BlockingListener.startCurrentWait(TaskState.STORE)) {
         channel.force(true);
         channel.close();
         Files.move(temporaryPath, path, StandardCopyOption.ATOMIC_MOVE);
