@@ -16,7 +16,6 @@ import dev.waybill.storage.parquet.ParquetFooter;
 import dev.waybill.storage.store.RangeInputStream;
 import dev.waybill.storage.store.ReadCounters;
 import java.io.Closeable;
-import java.io.EOFException;
 import java.io.IOException;
 import java.util.Collections;
 import java.util.HashMap;
@@ -44,22 +43,6 @@ public final class RowBlockReader implements TableReader {
 
     default long getRetainedBytes() {
       return RangeInputStream.MAX_BLOCK_BYTES;
-    }
-  }
-
-  /** A block that is decoded row by row. */
-  public interface RowSource extends BlockSource {
-    /** Appends the next row's stored fields, and returns false at the end of the block. */
-    boolean appendRow(VectorBuilder[] builders) throws IOException;
-
-    @Override
-    default Vector[] readVectors(int rowCount, VectorBuilder[] builders) throws IOException {
-      for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
-        if (!appendRow(builders)) {
-          throw new EOFException("A file has fewer rows than when it was listed");
-        }
-      }
-      return Stream.of(builders).map(VectorBuilder::build).toArray(Vector[]::new);
     }
   }
 

@@ -22,25 +22,61 @@ final class ByteSearch {
     return Math.max(start, end);
   }
 
-  /** May also return false for a byte among the seven after {@code end}. */
   static boolean isAscii(byte[] data, int start, int end) {
+    int wordCount = (end - start) / Long.BYTES;
     long bits = 0;
-    for (int index = start; index < end; index += Long.BYTES) {
-      bits |= loadWord(data, index);
+    for (int index = 0; index < wordCount; index++) {
+      bits |= LittleEndian.getLong(data, start + index * Long.BYTES);
+    }
+    for (int index = start + wordCount * Long.BYTES; index < end; index++) {
+      bits |= data[index];
     }
     return (bits & HIGH_BITS) == 0;
   }
 
-  /** Returns whether {@code data[start, end)} has a byte from 0 to 31. */
-  static boolean hasControlCharacter(byte[] data, int start, int end) {
+  /** Like {@link #findByte}, for a quote, a backslash or a byte from 0 to 31. */
+  static int findJsonStringEnd(byte[] data, int start, int end) {
     for (int index = start; index < end; index += Long.BYTES) {
       long word = loadWord(data, index);
-      long matches = (word - ' ' * BYTE_ONES) & ~word & HIGH_BITS;
+      long matches =
+          matchByte(word, '"')
+              | matchByte(word, '\\')
+              | ((word - ' ' * BYTE_ONES) & ~word & HIGH_BITS);
       if (matches != 0) {
-        return index + (Long.numberOfTrailingZeros(matches) >>> 3) < end;
+        return Math.min(end, index + (Long.numberOfTrailingZeros(matches) >>> 3));
       }
     }
-    return false;
+    return Math.max(start, end);
+  }
+
+  /** Returns the number of bytes in {@code data[start, end)} that equal {@code value}. */
+  static int countBytes(byte[] data, int start, int end, int value) {
+    int wordCount = (end - start) / Long.BYTES;
+    long count = 0;
+    for (int index = 0; index < wordCount; index++) {
+      count +=
+          Long.bitCount(
+              matchAllBytes(LittleEndian.getLong(data, start + index * Long.BYTES), value));
+    }
+    for (int index = start + wordCount * Long.BYTES; index < end; index++) {
+      count += data[index] == (byte) value ? 1 : 0;
+    }
+    return (int) count;
+  }
+
+  /** Returns the index of the last line break in {@code data[start, end)}, or {@code start - 1}. */
+  static int findLastLineBreak(byte[] data, int start, int end) {
+    int index = end - 1;
+    while (index >= start && data[index] != '\n' && data[index] != '\r') {
+      index--;
+    }
+    return Math.max(index, start - 1);
+  }
+
+  /** Returns the high bit of each byte of {@code word} that equals {@code value}. */
+  static long matchAllBytes(long word, int value) {
+    long differences = word ^ ((value & 0xFF) * BYTE_ONES);
+    return ~(((differences & ~HIGH_BITS) + ~HIGH_BITS) | differences) & HIGH_BITS;
   }
 
   /** Returns the eight bytes at {@code index}, with zeros for those beyond the array. */

@@ -144,12 +144,22 @@ final class ColumnProfile {
     if (!requiresParsing()) {
       return (formatMask & ~mask) == 0;
     }
+    return end - start <= getMaxNeutralLength(mask)
+        && CanonicalValues.parseWord(getFormat(), data, start, end) != CanonicalValues.OTHER;
+  }
+
+  /**
+   * Returns the length up to which no canonical value of {@link #getFormat} with the formats of
+   * {@code mask} changes this profile, now or after further values.
+   */
+  int getMaxNeutralLength(int mask) {
     int formatIndex = Integer.numberOfTrailingZeros(formatMask);
-    int[] certainFormats =
-        end - start <= MAX_SHORT_INTEGER_LENGTH ? SHORT_TEXT_FORMATS : LONG_TEXT_FORMATS;
-    return (formatMask & ~(certainFormats[formatIndex] & mask)) == 0
-        && CanonicalValues.parseWord(FORMATS[formatIndex], data, start, end)
-            != CanonicalValues.OTHER;
+    if ((formatMask & ~(LONG_TEXT_FORMATS[formatIndex] & mask)) == 0) {
+      return MAX_VALUE_LENGTH;
+    }
+    return (formatMask & ~(SHORT_TEXT_FORMATS[formatIndex] & mask)) == 0
+        ? MAX_SHORT_INTEGER_LENGTH
+        : 0;
   }
 
   private void recordDateSeparator(String date) {

@@ -24,14 +24,16 @@ final class CsvRecordReader implements RecordReader, RecordScanner {
   private final boolean findsTotals;
   private final boolean infersTypes;
   private final long headerLineNumber;
+  private final int width;
   private final List<TextColumn> columns;
 
   /** The index of each of {@code columns} in a record, or -1 if the file lacks it. */
   private final int[] fieldIndexes;
 
-  /** The children of the rows' profile, by field index. */
-  private final @Nullable ColumnProfile[] profiles;
+  /** The indexes of the fields whose name is empty. */
+  private final int[] unnamedIndexes;
 
+  private final long[] words = new long[CsvFields.MAX_RETAINED_RECORD_COUNT];
   private @Nullable TotalLabel totalLabel;
 
   CsvRecordReader(
@@ -42,7 +44,11 @@ final class CsvRecordReader implements RecordReader, RecordScanner {
     infersTypes = !syntax.getOptions().isEnabled(TextOptions.KEEPS_TEXT);
     this.headerLineNumber = headerLineNumber;
     this.columns = columns;
-    profiles = new ColumnProfile[syntax.columnNames().size()];
+    width = syntax.columnNames().size();
+    unnamedIndexes =
+        IntStream.range(0, width)
+            .filter(index -> syntax.columnNames().get(index).isEmpty())
+            .toArray();
     Map<String, Integer> indexesByName = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
     IntStream.range(0, syntax.columnNames().size())
         .forEach(index -> indexesByName.put(syntax.columnNames().get(index), index));
@@ -55,33 +61,17 @@ final class CsvRecordReader implements RecordReader, RecordScanner {
   @Override
   public boolean profileRecord(ColumnProfile rows) {
     if (!nextRow()) {
-      return false;
+      profileRetainedRecords(rows);
+      if (!nextRow()) {
+        return false;
+      }
     }
     fields.verifyEncoding();
     totalLabel = findsTotals ? TotalLabel.findLabel(fields, syntax.columnNames()) : null;
-    List<String> names = syntax.columnNames();
-    if (fields.getFieldCount() < names.size()) {
-      throw createMismatchError(
-          "it has %d fields, but %s has %d"
-              .formatted(fields.getFieldCount(), describeNames(), names.size()));
+    if (fields.getFieldCount() != width || unnamedIndexes.length > 0) {
+      verifyFieldsAreNamed();
     }
-    for (int index = 0; index < fields.getFieldCount(); index++) {
-      if (fields.isEmpty(index)) {
-        continue;
-      }
-      ColumnProfile profile = index < profiles.length ? profiles[index] : null;
-      if (profile == null && index < names.size() && !names.get(index).isEmpty()) {
-        profile = rows.getChild(names.get(index));
-        profiles[index] = profile;
-      }
-      if (profile != null) {
-        profileField(index, profile);
-      } else if (!fields.getTrimmedText(index).isEmpty()) {
-        throw createMismatchError(
-            "field %d has a value, but %s has no name for it"
-                .formatted(index + 1, describeNames()));
-      }
-    }
+    fields.retainRecord(width);
     return true;
   }
 
@@ -108,32 +98,87 @@ final class CsvRecordReader implements RecordReader, RecordScanner {
   }
 
   @Override
-  public boolean appendRecord(VectorBuilder[] builders) {
-    if (!nextRow()) {
-      return false;
+  public int appendRecords(VectorBuilder[] builders, int maxCount) {
+    fields.releaseRecords();
+    while (fields.getRetainedCount() < maxCount && nextRow()) {
+      fields.retainRecord(width);
     }
     for (int columnIndex = 0; columnIndex < builders.length; columnIndex++) {
       TextColumn column = columns.get(columnIndex);
       int fieldIndex = fieldIndexes[columnIndex];
-      if (fieldIndex < 0 || fields.isEmpty(fieldIndex)) {
-        builders[columnIndex].appendNull();
+      if (fieldIndex < 0) {
+        for (int record = 0; record < fields.getRetainedCount(); record++) {
+          builders[columnIndex].appendNull();
+        }
       } else if (column.format() == ValueFormat.TEXT) {
-        fields.appendField(fieldIndex, (BytesVectorBuilder) builders[columnIndex]);
+        fields.appendTexts(fieldIndex, (BytesVectorBuilder) builders[columnIndex]);
       } else {
-        appendValue(fieldIndex, column, builders[columnIndex]);
+        appendValues(fieldIndex, column, builders[columnIndex]);
       }
     }
-    return true;
+    return fields.getRetainedCount();
   }
 
-  private void appendValue(int fieldIndex, TextColumn column, VectorBuilder builder) {
-    long word = fields.parseWord(fieldIndex, column.format());
-    if (word != CanonicalValues.OTHER) {
-      ((LongVectorBuilder) builder).appendLong(word);
-    } else {
+  private void appendValues(int fieldIndex, TextColumn column, VectorBuilder builder) {
+    fields.parseWords(fieldIndex, column.format(), Integer.MAX_VALUE, words);
+    for (int record = 0; record < fields.getRetainedCount(); record++) {
+      if (words[record] != CanonicalValues.OTHER) {
+        ((LongVectorBuilder) builder).appendLong(words[record]);
+        continue;
+      }
+      fields.selectRecord(record);
       String text = fields.getTrimmedText(fieldIndex);
-      Values.appendValue(
-          column.getType(), builder, text.isEmpty() ? null : column.parseValue(text));
+      if (text.isEmpty()) {
+        builder.appendNull();
+      } else {
+        Values.appendValue(column.getType(), builder, column.parseValue(text));
+      }
+    }
+  }
+
+  private void verifyFieldsAreNamed() {
+    if (fields.getFieldCount() < width) {
+      throw createMismatchError(
+          "it has %d fields, but %s has %d"
+              .formatted(fields.getFieldCount(), describeNames(), width));
+    }
+    for (int index : unnamedIndexes) {
+      verifyFieldIsBlank(index);
+    }
+    for (int index = width; index < fields.getFieldCount(); index++) {
+      verifyFieldIsBlank(index);
+    }
+  }
+
+  private void verifyFieldIsBlank(int fieldIndex) {
+    if (!fields.getTrimmedText(fieldIndex).isEmpty()) {
+      throw createMismatchError(
+          "field %d has a value, but %s has no name for it"
+              .formatted(fieldIndex + 1, describeNames()));
+    }
+  }
+
+  private void profileRetainedRecords(ColumnProfile rows) {
+    for (int fieldIndex = 0; infersTypes && fieldIndex < width; fieldIndex++) {
+      String name = syntax.columnNames().get(fieldIndex);
+      if (!name.isEmpty()) {
+        profileColumn(fieldIndex, rows.getChild(name));
+      }
+    }
+    fields.releaseRecords();
+  }
+
+  private void profileColumn(int fieldIndex, ColumnProfile profile) {
+    if (!profile.requiresParsing()) {
+      return;
+    }
+    fields.parseWords(
+        fieldIndex, profile.getFormat(), profile.getMaxNeutralLength(ALL_FORMATS), words);
+    for (int record = 0; record < fields.getRetainedCount(); record++) {
+      if (words[record] == CanonicalValues.OTHER) {
+        fields.selectRecord(record);
+        profileField(fieldIndex, profile);
+      }
     }
   }
 
@@ -148,7 +193,7 @@ final class CsvRecordReader implements RecordReader, RecordScanner {
 
   private void profileField(int fieldIndex, ColumnProfile profile) {
     // The first value has removed a decimal comma if the delimiter excludes it.
-    if (!infersTypes || fields.fitsProfile(fieldIndex, profile, ALL_FORMATS)) {
+    if (fields.isEmpty(fieldIndex) || fields.fitsProfile(fieldIndex, profile, ALL_FORMATS)) {
       return;
     }
     String text = profile.requiresParsing() ? fields.getTrimmedText(fieldIndex) : "";

@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.Arrays;
+import java.util.IdentityHashMap;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,13 +14,14 @@ import org.jspecify.annotations.Nullable;
  * bytes must be valid UTF-8, and a line break must follow the line.
  */
 final class JsonLineMatcher {
-  private static final int MISMATCH = -1;
+  static final int MISMATCH = -1;
   private static final byte[] NULL = "null".getBytes(ISO_8859_1);
   private static final int JSON_MASK = ValueFormat.JSON.getMask();
 
   private static final class Node {
     final ColumnProfile profile;
     final MemberNames<Node> names = new MemberNames<>();
+    final Map<ColumnProfile, Node> members = new IdentityHashMap<>();
     @Nullable Node element;
 
     /** The number of the last object that had this member, which reveals a duplicate. */
@@ -42,12 +45,15 @@ final class JsonLineMatcher {
     this.ignoresEmptyStrings = ignoresEmptyStrings;
   }
 
-  boolean matchesLine(byte[] lineData, int start, int lineEnd) {
+  /**
+   * Returns the index of the line break after the line at {@code start}, or MISMATCH. {@code
+   * breakIndex} is that of this or a later line break.
+   */
+  int matchLine(byte[] lineData, int start, int breakIndex) {
     data = lineData;
-    end = lineEnd;
-    return data[start] == '{'
-        && !ByteSearch.hasControlCharacter(data, start, end)
-        && matchObject(root, start) == end;
+    end = breakIndex;
+    int index = data[start] == '{' ? matchObject(root, start) : MISMATCH;
+    return index != MISMATCH && (data[index] == '\n' || data[index] == '\r') ? index : MISMATCH;
   }
 
   /**
@@ -57,32 +63,36 @@ final class JsonLineMatcher {
     long objectNumber = ++objectCount;
     object.names.startObject();
     int index = skipSpaces(start + 1);
-    if (data[index] == '}') {
-      return skipSpaces(index + 1);
-    }
-    while (true) {
+    for (boolean isFirst = true; data[index] != '}'; isFirst = false) {
       MemberNames.Name<Node> name = object.names.matchNextName(data, index);
-      name = name != null ? name : findName(object, index);
+      name = name != null ? name : findName(object, index, isFirst);
       Node member = name == null ? null : name.value;
       if (name == null || member == null || member.objectNumber == objectNumber) {
         return MISMATCH;
       }
       member.objectNumber = objectNumber;
-      index = skipSpaces(index + name.length);
-      index = data[index] == ':' ? matchValue(member, skipSpaces(index + 1)) : MISMATCH;
-      if (index == MISMATCH || data[index] != ',') {
-        return index != MISMATCH && data[index] == '}' ? skipSpaces(index + 1) : MISMATCH;
+      index = matchValue(member, skipSpaces(index + name.length));
+      if (index == MISMATCH) {
+        return MISMATCH;
       }
-      index = skipSpaces(index + 1);
     }
+    return skipSpaces(index + 1);
   }
 
-  /** A name without escapes has one spelling, and a profile has too few to be evicted. */
-  private MemberNames.@Nullable Name<Node> findName(Node object, int start) {
-    int nameEnd = data[start] == '"' ? findStringEnd(start) : MISMATCH;
-    if (nameEnd == MISMATCH) {
+  /**
+   * Returns the name at {@code start} if its punctuation is valid. Only such a name becomes a
+   * prediction, so the first name of an object never has a comma, and every other name has one.
+   */
+  private MemberNames.@Nullable Name<Node> findName(Node object, int start, boolean isFirst) {
+    if (!isFirst && data[start] != ',') {
       return null;
     }
+    int stringStart = isFirst ? start : skipSpaces(start + 1);
+    int stringEnd = data[stringStart] == '"' ? findStringEnd(stringStart) : MISMATCH;
+    if (stringEnd == MISMATCH || data[skipSpaces(stringEnd)] != ':') {
+      return null;
+    }
+    int nameEnd = skipSpaces(skipSpaces(stringEnd) + 1);
     MemberNames.Name<Node> name = object.names.findName(data, start, nameEnd);
     ColumnProfile child =
         name != null
@@ -90,8 +100,11 @@ final class JsonLineMatcher {
             : object
                 .profile
                 .getChildren()
-                .get(new String(data, start + 1, nameEnd - start - 2, UTF_8));
-    return child == null ? name : object.names.addName(data, start, nameEnd, new Node(child));
+                .get(new String(data, stringStart + 1, stringEnd - stringStart - 2, UTF_8));
+    return child == null
+        ? name
+        : object.names.addName(
+            data, start, nameEnd, object.members.computeIfAbsent(child, Node::new));
   }
 
   private int matchArray(Node array, int start) {
@@ -144,10 +157,10 @@ final class JsonLineMatcher {
   }
 
   /**
-   * Returns the index after the closing quote, unless an escape or the end of the line precedes it.
+   * Returns the index after the closing quote, unless an escape or a control character precedes it.
    */
   private int findStringEnd(int start) {
-    int index = ByteSearch.findByte(data, start + 1, end, '"', '\\', '"');
+    int index = ByteSearch.findJsonStringEnd(data, start + 1, end);
     return data[index] == '"' ? index + 1 : MISMATCH;
   }
 

@@ -37,6 +37,9 @@ final class JsonRecordReader implements RecordReader {
   /** The parser of the current line, which may have several objects. */
   private @Nullable JsonParser lineParser;
 
+  /** The index of the last line break in the buffer whose successor is known, or -1. */
+  private int lastBreakIndex = -1;
+
   private long lineNumber;
   private long addedMemberCount;
 
@@ -55,17 +58,25 @@ final class JsonRecordReader implements RecordReader {
     }
     while (lineParser == null || !profileObject(lineParser, rows)) {
       lineParser = null;
-      int end = findLineEnd();
+      if (buffer.position > lastBreakIndex) {
+        bufferLine();
+      }
+      byte[] data = buffer.data;
       int start = buffer.position;
       if (start == buffer.limit) {
         return false;
       }
-      byte[] data = buffer.data;
+      int end =
+          start <= lastBreakIndex
+              ? matcher.matchLine(data, start, lastBreakIndex)
+              : JsonLineMatcher.MISMATCH;
+      boolean isMatched = end != JsonLineMatcher.MISMATCH;
+      end = isMatched ? end : ByteSearch.findByte(data, start, buffer.limit, '\n', '\r', '\r');
       lineNumber++;
       boolean isCarriageReturnLineFeed =
           end + 1 < buffer.limit && data[end] == '\r' && data[end + 1] == '\n';
       buffer.position = Math.min(buffer.limit, end + (isCarriageReturnLineFeed ? 2 : 1));
-      if (end < buffer.limit && matcher.matchesLine(data, start, end)) {
+      if (isMatched) {
         return true;
       }
       lineParser = JsonValues.FACTORY.createParser(data, start, end - start);
@@ -75,13 +86,12 @@ final class JsonRecordReader implements RecordReader {
   }
 
   /** Reads until the buffer has the next line and the byte after its break, or all of the input. */
-  private int findLineEnd() throws IOException {
-    while (true) {
-      int end = ByteSearch.findByte(buffer.data, buffer.position, buffer.limit, '\n', '\r', '\r');
-      if (end + 1 < buffer.limit || buffer.isAtEnd) {
-        return end;
-      }
+  private void bufferLine() throws IOException {
+    while (buffer.position > lastBreakIndex && !buffer.isAtEnd) {
       buffer.readMore(lineNumber + 1);
+      lastBreakIndex =
+          ByteSearch.findLastLineBreak(
+              buffer.data, 0, buffer.isAtEnd ? buffer.limit : buffer.limit - 1);
     }
   }
 

@@ -9,6 +9,7 @@ import java.io.InputStream;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Scans valid JSON Lines. It only locates the requested members, and converts canonical scalars;
@@ -29,8 +30,11 @@ final class JsonScanner implements RecordScanner {
     boolean hasEscapes;
   }
 
-  /** {@code field} is relative to {@code member}, and {@code isWhole} if it is all of its value. */
-  private record Target(Member member, ScannedField field, boolean isWhole) {}
+  /**
+   * {@code field} is relative to {@code member}, and {@code isWhole} if it is all of its value.
+   * {@code format} is that of its column.
+   */
+  private record Target(Member member, ScannedField field, ValueFormat format, boolean isWhole) {}
 
   private final RecordBuffer buffer;
   private final JsonValues values = new JsonValues();
@@ -48,10 +52,15 @@ final class JsonScanner implements RecordScanner {
   }
 
   @Override
-  public boolean appendRecord(VectorBuilder[] builders) throws IOException {
-    if (!findRecord()) {
-      return false;
+  public int appendRecords(VectorBuilder[] builders, int maxCount) throws IOException {
+    int count = 0;
+    for (; count < maxCount && findRecord(); count++) {
+      appendRecord(builders);
     }
+    return count;
+  }
+
+  private void appendRecord(VectorBuilder[] builders) throws IOException {
     for (Target target : targets) {
       target.member().start = ABSENT;
     }
@@ -59,7 +68,6 @@ final class JsonScanner implements RecordScanner {
     for (int index = 0; index < targets.length; index++) {
       appendValue(targets[index], builders[index]);
     }
-    return true;
   }
 
   private static Target addTarget(Member parent, ScannedField field) {
@@ -67,7 +75,8 @@ final class JsonScanner implements RecordScanner {
     Member member = parent.children.computeIfAbsent(column.name(), _ -> new Member());
     List<String> path = field.path();
     if (path.isEmpty() || column.format() != ValueFormat.OBJECT) {
-      return new Target(member, field, path.isEmpty() && field.type().equals(column.getType()));
+      return new Target(
+          member, field, column.format(), path.isEmpty() && field.type().equals(column.getType()));
     }
     TextColumn child =
         column.children().get(TextColumn.findIndex(column.children(), path.getFirst()));
@@ -86,13 +95,10 @@ final class JsonScanner implements RecordScanner {
         return false;
       }
       buffer.readMore(0);
-      linesEnd = buffer.limit;
-      while (!buffer.isAtEnd
-          && linesEnd > 0
-          && buffer.data[linesEnd - 1] != '\n'
-          && buffer.data[linesEnd - 1] != '\r') {
-        linesEnd--;
-      }
+      linesEnd =
+          buffer.isAtEnd
+              ? buffer.limit
+              : ByteSearch.findLastLineBreak(buffer.data, 0, buffer.limit) + 1;
     }
   }
 
@@ -100,10 +106,17 @@ final class JsonScanner implements RecordScanner {
   private int scanObject(Member object, int start) throws IOException {
     byte[] data = buffer.data;
     object.names.startObject();
-    int index = skipSeparators(start + 1);
+    int index = start + 1;
     while (data[index] != '}') {
-      MemberNames.Name<Member> name = readName(object, index);
-      int valueStart = skipSeparators(index + name.length);
+      MemberNames.Name<Member> name = object.names.matchNextName(data, index);
+      name = name != null ? name : readName(object, index);
+      if (name == null) {
+        return skipSeparators(index) + 1;
+      }
+      int valueStart = index + name.length;
+      while (data[valueStart] <= ' ') {
+        valueStart++;
+      }
       Member member = name.value;
       hasEscapes = false;
       index =
@@ -115,23 +128,27 @@ final class JsonScanner implements RecordScanner {
         member.end = index;
         member.hasEscapes = hasEscapes;
       }
-      index = skipSeparators(index);
     }
     return index + 1;
   }
 
-  private MemberNames.Name<Member> readName(Member object, int start) throws IOException {
+  /** Returns the name that starts at {@code start}, or null at the end of the object. */
+  private MemberNames.@Nullable Name<Member> readName(Member object, int start) throws IOException {
     byte[] data = buffer.data;
-    MemberNames.Name<Member> name = object.names.matchNextName(data, start);
-    if (name != null) {
-      return name;
+    int stringStart = skipSeparators(start);
+    if (data[stringStart] == '}') {
+      return null;
     }
-    int end = skipString(start);
-    name = object.names.findName(data, start, end);
+    int stringEnd = skipString(stringStart);
+    int end = skipSeparators(stringEnd);
+    MemberNames.Name<Member> name = object.names.findName(data, start, end);
     return name != null
         ? name
         : object.names.addName(
-            data, start, end, object.children.get(JsonValues.parseString(data, start, end)));
+            data,
+            start,
+            end,
+            object.children.get(JsonValues.parseString(data, stringStart, stringEnd)));
   }
 
   private int skipSeparators(int start) {
@@ -190,15 +207,15 @@ final class JsonScanner implements RecordScanner {
         && !member.hasEscapes
         && (data[member.start] != '"'
             || member.end > member.start + 2
-            || field.column().format() == ValueFormat.TEXT)) {
+            || target.format() == ValueFormat.TEXT)) {
       int quoteLength = data[member.start] == '"' ? 1 : 0;
       int start = member.start + quoteLength;
       int end = member.end - quoteLength;
-      if (field.column().format() == ValueFormat.TEXT) {
+      if (target.format() == ValueFormat.TEXT) {
         ((BytesVectorBuilder) builder).appendBytes(data, start, end - start);
         return;
       }
-      long word = CanonicalValues.parseWord(field.column().format(), data, start, end);
+      long word = CanonicalValues.parseWord(target.format(), data, start, end);
       if (word != CanonicalValues.OTHER) {
         ((LongVectorBuilder) builder).appendLong(word);
         return;

@@ -126,10 +126,10 @@ final class LineRecordReader implements RecordReader, RecordScanner {
   }
 
   @Override
-  public boolean appendRecord(VectorBuilder[] builders) throws IOException {
+  public int appendRecords(VectorBuilder[] builders, int maxCount) throws IOException {
     do {
       if (!nextRecord()) {
-        return false;
+        return 0;
       }
     } while (isDropped());
     for (int columnIndex = 0; columnIndex < builders.length; columnIndex++) {
@@ -145,7 +145,7 @@ final class LineRecordReader implements RecordReader, RecordScanner {
         appendValue(index, column, builders[columnIndex]);
       }
     }
-    return true;
+    return 1;
   }
 
   private void appendValue(int index, TextColumn column, VectorBuilder builder) {

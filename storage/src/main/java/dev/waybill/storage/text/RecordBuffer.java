@@ -4,9 +4,13 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.util.Arrays;
 
-/** The unread bytes {@code data[position, limit)} of a stream, which grow to hold any record. */
+/**
+ * The unread bytes {@code data[position, limit)} of a stream, which grow to hold any record. At
+ * least two words of padding follow them.
+ */
 final class RecordBuffer {
   private static final int READ_BYTES = 64 << 10;
+  private static final int PADDING_BYTES = 2 * Long.BYTES;
 
   private final InputStream input;
   byte[] data = new byte[2 * READ_BYTES];
@@ -34,8 +38,9 @@ final class RecordBuffer {
     System.arraycopy(data, position, data, 0, unreadCount);
     position = 0;
     limit = unreadCount;
-    if (2 * unreadCount + READ_BYTES > data.length) {
-      data = Arrays.copyOf(data, 2 * unreadCount + READ_BYTES);
+    int requiredBytes = 2 * unreadCount + READ_BYTES + PADDING_BYTES;
+    if (requiredBytes > data.length) {
+      data = Arrays.copyOf(data, requiredBytes);
     }
     while (limit <= 2 * unreadCount && !isAtEnd) {
       int count = input.read(data, limit, READ_BYTES);

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 interface RecordReader {
   /**
    * Validates the next record and adds its values to the children of {@code rows}, which is the
-   * same in every call.
+   * same in every call. The children may lack the latest values until a call returns false.
    */
   boolean profileRecord(ColumnProfile rows) throws IOException;
 

@@ -5,6 +5,9 @@ import java.io.IOException;
 
 /** Reads the values of records that a {@link RecordReader} has validated. */
 interface RecordScanner {
-  /** Appends the next record's value of each requested field, or returns false at the end. */
-  boolean appendRecord(VectorBuilder[] builders) throws IOException;
+  /**
+   * Appends the requested fields of the next 1 to {@code maxCount} records. Returns the number of
+   * records, or 0 at the end.
+   */
+  int appendRecords(VectorBuilder[] builders, int maxCount) throws IOException;
 }

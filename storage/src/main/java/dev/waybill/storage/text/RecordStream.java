@@ -63,12 +63,12 @@ final class RecordStream extends InputStream {
     } else if (readCount < 0) {
       return -1;
     }
-    int count = 0;
     char delimiter = syntax.delimiter();
     boolean verifiesEncoding =
         syntax.isJson()
             && (nonAsciiBytes.getSize() > 0
                 || !ByteSearch.isAscii(target, offset, offset + readCount));
+    int count = verifiesEncoding || isInQuotes ? 0 : skipLines(target, offset, readCount);
     while (count < readCount && !isFinished) {
       if (!verifiesEncoding) {
         // Of the bytes before the next quote or line break, only the last one matters.
@@ -99,6 +99,21 @@ final class RecordStream extends InputStream {
     }
     byteCount += count;
     return count;
+  }
+
+  /**
+   * Returns the number of bytes before the last line break that precedes {@link #minByteCount}, and
+   * counts their lines. Returns 0 if they have a quote.
+   */
+  private int skipLines(byte[] data, int offset, int length) {
+    int end =
+        ByteSearch.findLastLineBreak(
+            data, offset, offset + Math.clamp(minByteCount - byteCount, 0, length));
+    if (end < offset || (tracksQuotes && ByteSearch.countBytes(data, offset, end, '"') > 0)) {
+      return 0;
+    }
+    lineCount += ByteSearch.countBytes(data, offset, end, '\n');
+    return end - offset;
   }
 
   /** The JSON parser decodes invalid UTF-8, or skips it. A valid record ends with an ASCII byte. */

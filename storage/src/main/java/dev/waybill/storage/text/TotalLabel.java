@@ -1,5 +1,6 @@
 package dev.waybill.storage.text;
 
+import com.google.common.base.Ascii;
 import com.google.common.base.CharMatcher;
 import java.util.List;
 import java.util.regex.Pattern;
@@ -25,7 +26,9 @@ record TotalLabel(long lineNumber, boolean mayBeName) {
 
   /** Returns the label of the current record of {@code fields}, or null if it has none. */
   static @Nullable TotalLabel findLabel(CsvFields fields, List<String> columnNames) {
-    for (int index = 0; index < fields.getFieldCount() && !fields.startsWithDigit(index); index++) {
+    for (int index = 0;
+        index < fields.getFieldCount() && mayStartLabel(fields.getFirstByte(index));
+        index++) {
       String text = CharMatcher.whitespace().trimLeadingFrom(fields.getTrimmedText(index));
       if (!text.isEmpty()) {
         return !fields.isQuoted(index) && LABEL.matcher(text).lookingAt()
@@ -43,6 +46,12 @@ record TotalLabel(long lineNumber, boolean mayBeName) {
     return IntStream.range(0, fields.getFieldCount())
         .mapToObj(fields::getTrimmedText)
         .anyMatch(TRAILING_LABEL.asPredicate());
+  }
+
+  /** Whitespace, which need not be ASCII, may precede a label. */
+  private static boolean mayStartLabel(int firstByte) {
+    int letter = Ascii.toLowerCase((char) firstByte);
+    return firstByte <= ' ' || letter == 'g' || letter == 's' || letter == 't';
   }
 
   private static boolean mayBeName(String text, List<String> columnNames) {

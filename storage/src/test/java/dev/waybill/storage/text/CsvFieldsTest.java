@@ -9,15 +9,18 @@ import de.siegmar.fastcsv.reader.CsvRecord;
 import de.siegmar.fastcsv.reader.CsvRecordHandler;
 import de.siegmar.fastcsv.reader.FieldMismatchStrategy;
 import dev.waybill.common.type.Type;
+import dev.waybill.common.vector.BytesVector;
 import dev.waybill.common.vector.BytesVectorBuilder;
 import dev.waybill.common.vector.Values;
 import java.io.ByteArrayInputStream;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class CsvFieldsTest {
   private static final List<String> PIECES =
@@ -51,6 +54,34 @@ class CsvFieldsTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 7, 100, 3000})
+  void retainsRecordsAcrossBuffersAsFastCsvReadsThem(int width) {
+    List<String> values =
+        List.of(
+            "", "a", "é", "5\" pipe", "\"x,\"\"\r\n\"", "\"-\"", "longer than a window ".repeat(4));
+    var text = new StringBuilder();
+    while (text.length() < 500_000) {
+      text.append(
+          random
+              .ints(width, 0, values.size())
+              .mapToObj(values::get)
+              .collect(Collectors.joining(",")));
+      text.append(List.of("\n", "\r\n", "\r", "\n\n").get(random.nextInt(4)));
+    }
+    var fields = new CsvFields(new ByteArrayInputStream(text.toString().getBytes(UTF_8)), ',');
+    List<String> records = new ArrayList<>();
+
+    while (fields.nextRecord()) {
+      do {
+        fields.retainRecord(width);
+      } while (fields.nextRecord());
+      releaseRecords(fields, width, records);
+    }
+
+    assertThat(records).isEqualTo(readExpectedRecords(text.toString()));
+  }
+
   @Test
   void readsRecordsLargerThanItsBuffer() {
     String text = "a,\"" + "b\"\"\n".repeat(200_000) + "\"\r\n" + "c,".repeat(100_000) + "\nd";
@@ -72,20 +103,33 @@ class CsvFieldsTest {
     List<String> records = new ArrayList<>();
     try {
       while (fields.nextRecord()) {
-        var builder = new BytesVectorBuilder();
-        IntStream.range(0, fields.getFieldCount())
-            .forEach(index -> fields.appendField(index, builder));
-        addRecord(
-            fields.getLineNumber(),
-            IntStream.range(0, fields.getFieldCount())
-                .mapToObj(index -> (String) Values.getValue(Type.VARCHAR, builder.build(), index))
-                .toList(),
-            records);
+        fields.retainRecord(fields.getFieldCount());
+        releaseRecords(fields, fields.getFieldCount(), records);
       }
     } catch (RecordException _) {
       records.add("error");
     }
     return records;
+  }
+
+  private static void releaseRecords(CsvFields fields, int width, List<String> records) {
+    List<BytesVector> columns = new ArrayList<>();
+    for (int index = 0; index < width; index++) {
+      var builder = new BytesVectorBuilder();
+      fields.appendTexts(index, builder);
+      columns.add(builder.build());
+    }
+    for (int recordIndex = 0; recordIndex < fields.getRetainedCount(); recordIndex++) {
+      int row = recordIndex;
+      fields.selectRecord(row);
+      addRecord(
+          fields.getLineNumber(),
+          columns.stream()
+              .map(column -> Objects.toString(Values.getValue(Type.VARCHAR, column, row), ""))
+              .toList(),
+          records);
+    }
+    fields.releaseRecords();
   }
 
   private static List<String> readExpectedRecords(String text) {

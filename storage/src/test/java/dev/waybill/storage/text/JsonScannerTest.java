@@ -50,7 +50,7 @@ class JsonScannerTest {
       var scanner = new JsonScanner(new ByteArrayInputStream(content), fields);
 
       for (int row = 0; row < lines.size(); row++) {
-        assertThat(scanner.appendRecord(builders)).isTrue();
+        assertThat(scanner.appendRecords(builders, 1)).isEqualTo(1);
         byte[] line = lines.get(row).getBytes(UTF_8);
         var members = (List<?>) new JsonValues().parseValue(record, line, 0, line.length);
         for (int index = 0; index < builders.length; index++) {
@@ -66,7 +66,7 @@ class JsonScannerTest {
                       0));
         }
       }
-      assertThat(scanner.appendRecord(builders)).isFalse();
+      assertThat(scanner.appendRecords(builders, 1)).isZero();
     }
   }
 
