@@ -1,6 +1,6 @@
 # Large results of Spark Connect
 
-**Problem.** `toPandas` of 10 million rows with 6 columns should be twice as fast as with Spark's server, and is 1.7 times as fast. Its phases do
+**Problem.** `toPandas` of 10 million rows with 6 columns should be twice as fast as with Spark's server, and was measured at 1.7 times. Its phases do
 not overlap. On 3 task threads each, in seconds, as medians of five warm runs (Spark: four) on a host whose other tenants caused 53 s of CPU steal:
 
 | Phase | Waybill | Spark 4.1.2 | Bound by |
@@ -31,3 +31,34 @@ client, and a failure or a lack of memory only shortens a prefix. The first rang
 
 At first, all streams shared a budget of a fifth of the heap. 100 sessions that each fetched 400,000 rows then raised the coordinator's peak RSS to 1,027 and 1,041 MiB.
 Many streams already use many threads, so now one stream at a time prefetches: 777 MiB, and 414 MiB with 10,000 rows each.
+
+## The same measurement on a quiet host
+
+The conversion's variation was not the server's. It has 1.0 s of user time with either server, and at random up to 1.6 s more of system time for
+the same number of page faults. On a loaded host that noise is as large as the difference that was sought, and it pulls the ratio toward 1.
+
+Of the three phases, only the query is bound by Waybill. In its samples, encoding the two string columns took about 40%, and Snappy a third.
+Each value was compared with both bounds of its column, which mispredicts for a column of three values, and again with its dictionary entry by a call.
+Now a dictionary's entries give the bounds, and entries of up to 12 bytes are compared as words.
+
+A quiet host of 32 cores, 3 task threads each, new servers for each run. Medians of four warm rounds that alternate between the servers, in seconds:
+
+| Run | Query | Stream | Conversion | Total | Spark | Ratio |
+|---|---|---|---|---|---|---|
+| Before | 0.80 | 0.93 | 1.04 | 2.84 | 5.95 | 2.09 |
+| Before | 0.76 | 0.88 | 1.19 | 2.96 | 5.63 | 1.90 |
+| After | 0.71 | 0.88 | 1.26 | 2.88 | 5.93 | 2.06 |
+| After, with 14 s of CPU steal | 0.91 | 1.13 | 1.60 | 3.66 | 7.79 | 2.13 |
+| After | 0.68 | 0.89 | 1.01 | 2.57 | 5.75 | 2.24 |
+
+A third run of the old build exceeded its timeout while it wrote the input. The change itself gains 0.1 s, so most of the difference to 1.7 is the host.
+The first call of a new server takes 5.2 to 7.4 s, and Spark's 10.5 to 14.1 s.
+
+The client copies each message four times, once only to format a debug message that it does not log. Its stream and conversion take 1.9 s, so
+even a query without any cost would give a ratio of 3. Delta encoding would spare Snappy the sorted integer columns. It was not tried, because users download the same files.
+
+## A coordinator's host that loses power
+
+A client that waits for a response has no unacknowledged bytes, so its kernel sends nothing, and PySpark turns on neither TCP nor HTTP/2 keepalives.
+Only a timer in the client can detect the loss, and no response starts one. Heartbeats from the server do not help, because the client does not expect them.
+Ending each stream early makes the client reattach, but it then waits again as soon as its request is acknowledged. The manual therefore gives the client's setting.
