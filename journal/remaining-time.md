@@ -143,9 +143,47 @@ A statement's work is logged with its outcome. The first version kept it in memo
 Six loaded nights on real hosts ran before this change. Four with at most three losses had 36 of 49 samples within 25%, and the others between −32 and +41%.
 Two that replaced 26 and 28 workers had 20 of 37, down to −58%. **The target is not shown to be met.**
 
+## Prices from the wrong samples
+
+A terabyte night had 9 of 23 samples within 25%, and showed up to 123 hours in its first minutes. Its report has every stage's interval and slot time,
+so its states can be rebuilt: each stage's time is spread over its interval, scaled so that no moment exceeds the cluster's slots. From half-time on, most
+replayed estimates are within 15% of the recorded ones. Splitting them by kind of work showed that running stages, fills and the rate were right, and two things were not.
+
+- **A phase was priced by its first stages, which are tiny.** Their time is a fixed cost, which the fit divided evenly among all measures. Stages on buckets were then priced
+  1,000 times too high. The first guess, the price of the fills, was wrong.
+- **Predicted bytes were multiplied by a price that was not one of bytes.** A stage of 8,192 tasks that reads a partitioned shuffle from 400 workers took about 2,000 slot-seconds
+  whether it read 3 or 15 GB, with 3 to 12% of CPU. Later stages with 50 GB were priced accordingly, and the predicted outputs of unstarted stages added their own error.
+
+| Estimator, from 50% to 95% of the makespan | Terabyte, of 23 | Loaded, of 14 | Its next night, of 8 | Four local nights, of 51 | Greatest early estimate on real hosts |
+|---|---|---|---|---|---|
+| Before | 11 | 13 | 5 | 45 | 578 times the true time |
+| A phase's prices count fully from 10% of its planned cost; until then those of all stages | 11 | 13 | 5 | 45 | 5,900 times, now from the price of bytes |
+| The same, with bytes only once the inputs have finished tasks | 14 | 14 | 5 | 47 | 255 times |
+| The same, with the square root of the bytes as a further measure | 15 | 14 | 5 | 48 | 251 times |
+| No bytes, but a fixed cost per partitioned input | 18 | 14 | 6 | 48 | 2.1 times |
+| **The same, and planned statements price the queued ones** | 18 | 14 | 6 | 49 | 2.1 times |
+| The same, with separate prices for stages that read a table and a shuffle | 12 | 13 | 6 | | 2.1 times |
+| No bytes, and the baseline's stages instead of its statements | | | 6 | 46 | |
+
+No constant was fitted, but these nights chose the structure. An estimate above 100 times the elapsed time is withheld, because it rests on code that is not compiled yet.
+
+| Nights that did not choose it, one run each | Before | Now | Errors now |
+|---|---|---|---|
+| Loaded, another run (rebuilt) | 12 of 14 | 14 of 14 | −23 to +18% |
+| 130 workers, another seed (rebuilt) | 5 of 7 | 6 of 7 | +3 to +27% |
+| Four nights with losses, on 32 and 400 workers (rebuilt) | 53 of 85 | 49 of 85 | −49 to +36% |
+| Two local first nights, other seeds | 23 of 31 | 25 of 31 | −34 to +57% |
+| Their next nights | 19 of 19 | 19 of 19 | −10 to +17% |
+| The second night at scale 8 | 7 of 14 | 5 of 14 | +14 to +277% |
+| Its next night | 8 of 10 | 8 of 10 | −11 to +37% |
+
+In the first half of the real nights, the greatest estimate fell from 140 to 4,000 times the true time to at most 2.5 times. **The target is still missed**: narrowly without losses, and clearly with
+them and on short first nights, whose code is compiled until half-time.
+
 ## Open
 
+- Unstarted stages on buckets cost about a quarter less than earlier ones suggest, and those that also read a shuffle up to three times more. The errors often cancel.
+- In the last fifth of a night with losses, a quarter of the slots does no useful work, and the estimate is too low.
 - A run that ends in one task that is far longer than all earlier ones is always "about to end".
 - Future losses are not priced.
 - A statement that waits for a table has no plan. In the second night, such statements were priced at nine times their cost.
-- While the fills of 1,000 overloaded workers stalled, their price gave estimates of days for a night of six minutes.

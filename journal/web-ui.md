@@ -46,6 +46,15 @@ A heat map of 400 workers and 64 intervals has 25,600 cells. As elements, the pa
 draws one path per shade instead, and one transparent row per worker for the tooltip. A slow worker in a row of under one pixel
 cannot be found, so slow and lost workers come first, in labeled rows.
 
+The page was then drawn from the report and events of a terabyte night with 300 queries, 492 workers and 92 losses. The report has no series per worker, so those were synthetic.
+
+| Unreadable | Now |
+|---|---|
+| Beyond the 8 labeled rows, lost and slow workers were scattered in rows of 0.65 pixels, pink on orange | Lost workers are gray and sorted by time, the others by slowdown, in rows of a pixel. The map has a time axis |
+| 132 event markers hid the timeline | More than five are drawn on the axis |
+| 210 concurrent queries shared 180 pixels, in no order | A row has 2 pixels, and rows are sorted by their first query's end |
+| "8565.0 min" of slot time | Hours |
+
 ## Tests without timers
 
 The browser tests waited for real refresh timers, and one moved the lease with SIGSTOP, so a loaded machine changed what they saw.

@@ -7,7 +7,11 @@ export const formatCount = (count) => count.toLocaleString("en-US");
 
 /** @type {(seconds: number) => string} */
 export const formatSeconds = (seconds) =>
-  seconds < 120 ? `${seconds.toFixed(2)} s` : `${(seconds / 60).toFixed(1)} min`;
+  seconds < 120
+    ? `${seconds.toFixed(2)} s`
+    : seconds < 7200
+      ? `${(seconds / 60).toFixed(1)} min`
+      : `${(seconds / 3600).toFixed(1)} h`;
 
 /** @type {(byteCount: number) => string} */
 export const formatBytes = (byteCount) => {

@@ -16,7 +16,7 @@ import { createTicks } from "./timeline.js";
 const CHART_HEIGHT = 140;
 const AXIS_HEIGHT = 18;
 const MAX_ROW_HEIGHT = 16;
-const MAX_HEAT_MAP_HEIGHT = 320;
+const MAX_HEAT_MAP_HEIGHT = 500;
 const MAX_LABELED_COUNT = 8;
 const SHADE_COUNT = 5;
 const MAX_CAUSE_COUNT = 4;
@@ -124,7 +124,7 @@ const createHeatRows = (profile, workers, y, rowHeight) => {
     cpu_percents.map((cpuPercent, index) => {
       const waitingPercent = assigned_percents[index] - cpuPercent;
       const isLost = loss_seconds !== null && index * profile.timeline.interval_seconds >= loss_seconds;
-      const state = isLost ? "missing_worker" : waitingPercent > cpuPercent ? "network" : "cpu";
+      const state = isLost ? "lost" : waitingPercent > cpuPercent ? "network" : "cpu";
       const shade = isLost ? 1 : Math.round((Math.max(cpuPercent, waitingPercent) * SHADE_COUNT) / 100) / SHADE_COUNT;
       return { key: `${state} ${shade}`, state, shade, outline: `M${index} ${rowIndex}h1v1h-1z` };
     }),
@@ -155,20 +155,25 @@ const createHeatMap = (profile) => {
     (left, right) => Number(isNotable(right)) - Number(isNotable(left)) || right.slowdown - left.slowdown,
   );
   const labeled = sorted.length <= MAX_LABELED_COUNT ? sorted : sorted.slice(0, MAX_LABELED_COUNT).filter(isNotable);
-  const others = profile.workers.filter((worker) => !labeled.includes(worker));
+  // Thin rows are only visible as groups: the lost workers by time, and then the others by speed.
+  const others = sorted
+    .filter((worker) => !labeled.includes(worker))
+    .toSorted((left, right) => (left.loss_seconds ?? Number.MAX_VALUE) - (right.loss_seconds ?? Number.MAX_VALUE));
   const rowHeight = Math.min(MAX_ROW_HEIGHT / 2, MAX_HEAT_MAP_HEIGHT / others.length);
   const labeledHeight = labeled.length * MAX_ROW_HEIGHT;
+  const height = labeledHeight + others.length * rowHeight + AXIS_HEIGHT;
   return createHtml(
     "figure",
     { class: "chart", "data-key": "workers" },
     createSvg(
       "svg",
-      { width: "100%", height: labeledHeight + others.length * rowHeight, "aria-label": "Workers over time" },
+      { width: "100%", height, "aria-label": "Workers over time" },
       createHeatRows(profile, labeled, 0, MAX_ROW_HEIGHT),
       createHeatRows(profile, others, labeledHeight, rowHeight),
       ...labeled.map((worker, index) =>
         createSvg("text", { class: "label", x: 4, y: (index + 1) * MAX_ROW_HEIGHT - 4 }, describeWorker(worker)),
       ),
+      ...createTicks(profile.elapsed_time, height),
     ),
     createHtml(
       "figcaption",
@@ -178,7 +183,7 @@ const createHeatMap = (profile) => {
         { class: "legend" },
         createLegendItem("cpu", "mostly computing"),
         createLegendItem("network", "mostly waiting with a task"),
-        createLegendItem("missing_worker", "lost"),
+        createLegendItem("lost", "lost"),
       ),
       `One row for each of ${formatCount(sorted.length)} workers, with slow and lost ones first. Blank is idle.`,
     ),

@@ -10,24 +10,33 @@ import { formatCount, formatSeconds } from "./format.js";
  *   recomputed_task_count: number}} Timeline
  */
 
-const HEIGHT = 180;
+const MIN_HEIGHT = 180;
+const MAX_HEIGHT = 600;
+const MIN_ROW_HEIGHT = 2;
 const MAX_ROW_HEIGHT = 18;
 const AXIS_HEIGHT = 18;
+const MARKER_HEIGHT = 8;
 const TICK_FRACTIONS = [0, 0.25, 0.5, 0.75, 1];
 const MAX_LISTED_NAMES = 8;
 const MAX_LISTED_EVENTS = 5;
 
-/** @type {(intervals: Interval[]) => number[]} `intervals` must be sorted by their start. */
+/** @type {(intervals: Interval[]) => number[]} `intervals` are sorted by their start, and rows by their first end. */
 const assignRowIndexes = (intervals) => {
   /** @type {number[]} */
   const rowEndMillis = [];
-  return intervals.map(({ start_offset, elapsed_time }) => {
+  /** @type {number[]} */
+  const firstEndMillis = [];
+  const rowIndexes = intervals.map(({ start_offset, elapsed_time }) => {
     const startMillis = Math.round(start_offset * 1000);
     const freeIndex = rowEndMillis.findIndex((millis) => millis <= startMillis);
     const rowIndex = freeIndex < 0 ? rowEndMillis.length : freeIndex;
     rowEndMillis[rowIndex] = startMillis + Math.round(elapsed_time * 1000);
+    firstEndMillis[rowIndex] ??= rowEndMillis[rowIndex];
     return rowIndex;
   });
+  const order = [...firstEndMillis.keys()].sort((left, right) => firstEndMillis[right] - firstEndMillis[left]);
+  const ranks = new Map(order.map((rowIndex, rank) => [rowIndex, rank]));
+  return rowIndexes.map((rowIndex) => ranks.get(rowIndex) ?? rowIndex);
 };
 
 /** @type {(totalSeconds: number, bottomY: number) => Element[]} */
@@ -55,7 +64,10 @@ export const createTimeline = (timeline) => {
   const formatPercentage = (seconds) => `${((100 * seconds) / totalSeconds).toFixed(2)}%`;
   const criticalPath = new Set(timeline.critical_path);
   const rowIndexes = assignRowIndexes(intervals);
-  const rowHeight = Math.min(MAX_ROW_HEIGHT, HEIGHT / (Math.max(...rowIndexes) + 1));
+  const rowCount = Math.max(...rowIndexes) + 1;
+  const barsHeight = Math.min(MAX_HEIGHT, Math.max(MIN_HEIGHT, rowCount * MIN_ROW_HEIGHT));
+  const rowHeight = Math.min(MAX_ROW_HEIGHT, barsHeight / rowCount);
+  const axisY = barsHeight + MARKER_HEIGHT;
   const bars = intervals.map(({ name, state, query_id, start_offset, elapsed_time }, index) =>
     createSvg(
       "a",
@@ -74,14 +86,16 @@ export const createTimeline = (timeline) => {
       }),
     ),
   );
-  const ticks = createTicks(totalSeconds, HEIGHT + AXIS_HEIGHT);
+  const ticks = createTicks(totalSeconds, axisY + AXIS_HEIGHT);
   /** @type {(event: RunEvent) => string} */
   const describeEvent = ({ offset, description, lost_output_count }) =>
     `At ${formatSeconds(offset)}: ${description}` +
     (lost_output_count > 0 ? `, and ${formatCount(lost_output_count)} task outputs were lost` : "");
+  // Many markers across the rows would hide the bars.
+  const y1 = events.length > MAX_LISTED_EVENTS ? barsHeight : 0;
   const markers = events.map((event) => {
     const x = formatPercentage(event.offset);
-    return createSvg("line", { x1: x, x2: x, y2: HEIGHT }, createSvg("title", {}, describeEvent(event)));
+    return createSvg("line", { x1: x, x2: x, y1, y2: axisY }, createSvg("title", {}, describeEvent(event)));
   });
   const listedNames = [
     ...(criticalPath.size > MAX_LISTED_NAMES ? ["…"] : []),
@@ -92,7 +106,7 @@ export const createTimeline = (timeline) => {
     { class: "timeline" },
     createSvg(
       "svg",
-      { width: "100%", height: HEIGHT + AXIS_HEIGHT, "aria-label": "Timeline" },
+      { width: "100%", height: axisY + AXIS_HEIGHT, "aria-label": "Timeline" },
       ...[ticks, bars, markers].flat(),
     ),
     createHtml(
