@@ -18,6 +18,7 @@ import dev.waybill.plan.node.Window;
 import dev.waybill.plan.node.WindowCall;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -35,6 +36,7 @@ final class IncrementalAggregateEvaluator implements WindowEvaluator {
   private final TaskContext context;
   private final Frames frames;
   private final @Nullable Quantile quantile;
+  private final @Nullable SlidingQuantile slidingQuantile;
   private final boolean isDistinct;
   private final @Nullable Operand parameter;
   private final ValueCodes.Encoder encoder;
@@ -66,6 +68,10 @@ final class IncrementalAggregateEvaluator implements WindowEvaluator {
     this.context = context;
     this.frames = frames;
     quantile = call.isDistinct() ? null : findQuantile(function);
+    slidingQuantile =
+        quantile != null && ShortFrames.supportsCall(call)
+            ? new SlidingQuantile(new ShortFrames(call, columns))
+            : null;
     isDistinct = call.isDistinct();
     parameter = call.arguments().size() > 1 ? new Operand(call.arguments().get(1), columns) : null;
     encoder =
@@ -109,6 +115,16 @@ final class IncrementalAggregateEvaluator implements WindowEvaluator {
   @Override
   public Vector evaluateBlock(WindowBlock block) {
     frames.computeFrames(block);
+    if (block.getIndex() == 0) {
+      coveredEnd = -1;
+    }
+    Vector quantiles =
+        slidingQuantile == null
+            ? null
+            : slidingQuantile.tryEvaluateBlock(block, frames, resolveQuantile(block), results);
+    if (quantiles != null) {
+      return quantiles;
+    }
     encodeFramedRows(block);
     Cancellation cancellation = Cancellation.getCurrent();
     results.reset();
@@ -149,7 +165,7 @@ final class IncrementalAggregateEvaluator implements WindowEvaluator {
             .reduce(start, Math::max);
     boolean mayFitAgain =
         spilledSummary != null && SHRINK_FACTOR * (end - start) < coveredEnd - coveredStart;
-    if (block.getIndex() > 0 && start >= coveredStart && end <= coveredEnd && !mayFitAgain) {
+    if (start >= coveredStart && end <= coveredEnd && !mayFitAgain) {
       return;
     }
     SortedRows rows = block.getRows();
@@ -171,9 +187,7 @@ final class IncrementalAggregateEvaluator implements WindowEvaluator {
           new SpilledQuantileSummary(
               context,
               new SpilledQuantileSummary.Input(encoder, rows, currentStarts, currentEnds),
-              parameter == null
-                  ? quantile
-                  : quantile.withFraction(parameter.getCurrentValues(block), 0));
+              resolveQuantile(block));
       spilledSummary.sortRows(coveredStart, coveredEnd);
       return;
     }
@@ -182,6 +196,13 @@ final class IncrementalAggregateEvaluator implements WindowEvaluator {
       summary.setParameter(parameter.getCurrentValues(block));
     }
     occurrenceCounts = new int[codes.distinctCount()];
+  }
+
+  private Quantile resolveQuantile(WindowBlock block) {
+    Objects.requireNonNull(quantile);
+    return parameter == null
+        ? quantile
+        : quantile.withFraction(parameter.getCurrentValues(block), 0);
   }
 
   private void releaseSummary() {

@@ -3,6 +3,7 @@ package dev.waybill.execution.window;
 import dev.waybill.common.type.Type;
 import dev.waybill.common.vector.Vector;
 import dev.waybill.common.vector.VectorSelector;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Computes a decomposable aggregate over any frame. Rows with equal frames share a result, and a
@@ -11,10 +12,13 @@ import dev.waybill.common.vector.VectorSelector;
 final class TreeAggregateEvaluator implements WindowEvaluator {
   private final Frames frames;
   private final AggregateTree tree;
+  private final @Nullable SlidingExtreme slidingExtreme;
   private final VectorSelector selector;
   private final int[] resultIds = new int[SortedRows.MAX_BLOCK_SIZE];
 
-  TreeAggregateEvaluator(AggregateTree tree, Type resultType, Frames frames) {
+  TreeAggregateEvaluator(
+      AggregateTree tree, Type resultType, Frames frames, @Nullable SlidingExtreme slidingExtreme) {
+    this.slidingExtreme = slidingExtreme;
     this.frames = frames;
     this.tree = tree;
     selector = new VectorSelector(resultType);
@@ -24,6 +28,11 @@ final class TreeAggregateEvaluator implements WindowEvaluator {
   public Vector evaluateBlock(WindowBlock block) {
     tree.startBlock(block);
     frames.computeFrames(block);
+    Vector extremes =
+        slidingExtreme == null ? null : slidingExtreme.tryEvaluateBlock(block, frames);
+    if (extremes != null) {
+      return extremes;
+    }
     int rowCount = block.getRowCount();
     int resultCount =
         frames.getRangeCount() == 1 ? addContiguousFrames(rowCount) : addSplitFrames(rowCount);

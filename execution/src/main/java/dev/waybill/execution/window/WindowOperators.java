@@ -14,6 +14,7 @@ import dev.waybill.plan.node.Window;
 import dev.waybill.plan.node.WindowCall;
 import java.util.List;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Creates window operators, and selects the algorithm for each call. */
 public final class WindowOperators {
@@ -75,12 +76,22 @@ public final class WindowOperators {
       var tree = new AggregateTree(function.createAccumulator(), call, node.input().outputs());
       return frames.isRunning()
           ? new RunningAggregateEvaluator(tree, function.resultType(), frames)
-          : new TreeAggregateEvaluator(tree, function.resultType(), frames);
+          : new TreeAggregateEvaluator(
+              tree, function.resultType(), frames, createSlidingExtreme(node, call));
     }
     Function<ValueCodes, FrameSummary> summaryFactory =
         IncrementalAggregateEvaluator.findSummaryFactory(call, function);
     return summaryFactory == null || frames.coversPartition()
         ? new GroupedAggregateEvaluator(node, call, function, frames, context)
         : new IncrementalAggregateEvaluator(node, call, function, summaryFactory, frames, context);
+  }
+
+  private static @Nullable SlidingExtreme createSlidingExtreme(Window node, WindowCall call) {
+    boolean isMaximum = call.function() == AggregateHandle.MAX;
+    return (isMaximum || call.function() == AggregateHandle.MIN)
+            && call.arguments().size() == 1
+            && ShortFrames.supportsCall(call)
+        ? new SlidingExtreme(new ShortFrames(call, node.input().outputs()), isMaximum)
+        : null;
   }
 }
