@@ -43,14 +43,14 @@ enum FullSizeNight {
     this.sampleDiskFactor = sampleDiskFactor;
   }
 
-  SyntheticLake createLake() {
-    return new SyntheticLake(terabytes * TERABYTE_SCALE);
+  SyntheticLake createLake(double topDeviceFraction) {
+    return new SyntheticLake(terabytes * TERABYTE_SCALE, topDeviceFraction);
   }
 
   /** Fails if a reservation exceeds a disk, the metadata its limit, or if work is discarded. */
   void simulateNight(List<RunStatement> statements) {
     boolean isFull = Boolean.getBoolean("simulation.fullNight");
-    SyntheticLake lake = createLake();
+    SyntheticLake lake = createLake(/* topDeviceFraction= */ 0);
     var night =
         new SimulatedNight(
             1,

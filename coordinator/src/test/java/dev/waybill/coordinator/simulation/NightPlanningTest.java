@@ -6,8 +6,11 @@ import com.google.common.collect.Maps;
 import dev.waybill.common.setting.QuerySettings;
 import dev.waybill.coordinator.record.RunStatement;
 import dev.waybill.plan.PlanPrinter;
+import dev.waybill.plan.bucket.FileGroup;
 import dev.waybill.plan.node.Aggregate;
+import dev.waybill.plan.node.BucketSource;
 import dev.waybill.plan.node.PlanStageId;
+import dev.waybill.plan.node.Scan;
 import dev.waybill.plan.node.ShuffleRead;
 import dev.waybill.plan.stage.QueryPlan;
 import dev.waybill.plan.stage.Stage;
@@ -43,6 +46,9 @@ class NightPlanningTest {
    */
   private static final double MIN_ABSORBED_FRACTION = 0.01;
 
+  /** The share of the events that the generator gives to one device. */
+  private static final double TOP_DEVICE_FRACTION = 0.006;
+
   private static List<RunStatement> statements;
 
   @BeforeAll
@@ -53,7 +59,7 @@ class NightPlanningTest {
   @ParameterizedTest
   @EnumSource
   void fitsEachPassOnTheDisksAllItsQueriesInTheCoordinatorAndEachInputInATask(FullSizeNight night) {
-    SyntheticLake lake = night.createLake();
+    SyntheticLake lake = night.createLake(TOP_DEVICE_FRACTION);
     double diskBytes = FullSizeNight.DISK_FACTOR * (double) lake.getSizeBytes();
     int workerCount = FullSizeNight.WORKER_COUNT;
     var shape =
@@ -111,7 +117,9 @@ class NightPlanningTest {
     plainPlans.forEach(plan -> assertBoundedTaskInputs(plan, shape));
   }
 
-  /** Assumes that the largest partitions of all shuffles of a stage meet in one task. */
+  /**
+   * Assumes that the largest partitions of all shuffles and buckets of a stage meet in one task.
+   */
   private static void assertBoundedTaskInputs(QueryPlan plan, ClusterShape shape) {
     Map<PlanStageId, Stage> stages = Maps.uniqueIndex(plan.stages(), Stage::id);
     var estimator =
@@ -125,10 +133,31 @@ class NightPlanningTest {
             estimator.estimateNode(read).getByteCount()
                 * estimateTaskFraction(read, source, estimator.estimateNode(source.root()));
       }
+      for (Scan scan : stage.findNodes(Scan.class)) {
+        if (scan.buckets() != null) {
+          inputBytes += estimateBucketBytes(scan, scan.buckets(), estimator.estimateNode(scan));
+        }
+      }
       assertThat(inputBytes)
           .as(() -> "Stage %s of%n%s".formatted(stage.id(), PlanPrinter.formatPlan(plan)))
           .isLessThan(MAX_TASK_INPUT_BYTES);
     }
+  }
+
+  /** Returns the size of the bucket with the most frequent key, before the scan's filters. */
+  private static double estimateBucketBytes(Scan scan, BucketSource source, Estimate table) {
+    double keyFraction =
+        source.layout().getKeys().stream()
+            .map(key -> table.getColumn(scan.getOutput(key)))
+            .mapToDouble(key ->
+                source.layout().dropsNullKeys()
+                    ? key.topValueFraction()
+                    : key.getLargestGroupFraction())
+            .min()
+            .orElseThrow();
+    return (double) FileGroup.sumRowCounts(source.groups())
+        * table.getRowWidth()
+        * (keyFraction + 1.0 / source.layout().bucketCount());
   }
 
   /** Returns the largest fraction of {@code rows}, the output of {@code source}, in one task. */

@@ -85,6 +85,10 @@ final class SyntheticLake implements TableCatalog {
   private final Map<String, InputTable> tables = new TreeMap<>();
 
   SyntheticLake(long scale) {
+    this(scale, /* topDeviceFraction= */ 0);
+  }
+
+  SyntheticLake(long scale, double topDeviceFraction) {
     double shipmentCount = 1_250_000.0 * (double) scale;
     double customerCount = 100_000.0 * (double) scale;
     addTable(
@@ -96,7 +100,7 @@ final class SyntheticLake implements TableCatalog {
         new ColumnSpec("event_type", Type.VARCHAR, 8, 0.3),
         new ColumnSpec("event_time", Type.TIMESTAMP, 3e7, 1.1),
         new ColumnSpec("facility_id", Type.INTEGER, 2000, 1.3, 0.003, 0.09),
-        new ColumnSpec("device_id", Type.VARCHAR, customerCount, 4.1),
+        new ColumnSpec("device_id", Type.VARCHAR, customerCount, 4.1, 0, topDeviceFraction),
         new ColumnSpec("temperature_c", Type.DOUBLE, 3000, 0.7, 0.69, 0),
         new ColumnSpec("delay_minutes", Type.INTEGER, 2880, 1.4),
         new ColumnSpec("note", Type.VARCHAR, 480, 0.1, 0.975, 0));

@@ -96,8 +96,11 @@ public final class BucketCosts {
     return nullFraction <= maxValueFraction && !costModel.exceedsAnyTask(nullFraction * rowCount);
   }
 
-  /** Returns whether {@code key} has many values, of which none is too frequent. */
-  boolean isBalanced(Estimate table, List<Column> key) {
+  /**
+   * Returns whether {@code key} has many values, of which none is too frequent. A task reads all of
+   * a value's rows among the {@code scannedRowCount} rows of the selected files, before any filter.
+   */
+  boolean isBalanced(Estimate table, List<Column> key, double scannedRowCount) {
     double topValueFraction =
         key.stream()
             .mapToDouble(column -> table.getColumn(column).topValueFraction())
@@ -106,6 +109,7 @@ public final class BucketCosts {
     double groupCount = table.getGroupCount(key);
     return isForced
         || (topValueFraction <= maxValueFraction
+            && !costModel.exceedsAnyTask(topValueFraction * scannedRowCount)
             && groupCount >= MIN_KEY_VALUES_PER_WORKER * shape.workerCount());
   }
 

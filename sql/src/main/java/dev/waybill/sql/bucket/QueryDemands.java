@@ -16,6 +16,7 @@ import dev.waybill.sql.cost.Estimate;
 import dev.waybill.sql.cost.Estimator;
 import dev.waybill.sql.rewrite.ExpressionProperties;
 import dev.waybill.sql.rewrite.Lists;
+import dev.waybill.sql.rewrite.PlanNodes;
 import dev.waybill.storage.table.TableSnapshot;
 import java.util.ArrayList;
 import java.util.List;
@@ -57,8 +58,7 @@ public record QueryDemands(List<BucketDemand> demands, double broadcastBytes) {
       }
       if (stage.output() instanceof StageOutput.Hash hash) {
         for (Scan scan : Scan.findFileScans(stage.root())) {
-          List<List<Field>> keys =
-              findCandidateKeys(stage, scan, hash.keys(), estimator.estimateNode(scan), costs);
+          List<List<Field>> keys = findCandidateKeys(stage, scan, hash.keys(), estimator, costs);
           if (keys.isEmpty()) {
             continue;
           }
@@ -101,8 +101,7 @@ public record QueryDemands(List<BucketDemand> demands, double broadcastBytes) {
           && Scan.findFileScans(other.root()).stream()
               .anyMatch(scan ->
                   costs.estimateSaving(other, scan, estimator, /* addsTasks= */ true) > 0
-                      && !findCandidateKeys(
-                              other, scan, hash.keys(), estimator.estimateNode(scan), costs)
+                      && !findCandidateKeys(other, scan, hash.keys(), estimator, costs)
                           .isEmpty())) {
         return true;
       }
@@ -114,7 +113,10 @@ public record QueryDemands(List<BucketDemand> demands, double broadcastBytes) {
    * Returns each scanned column among {@code shuffleKeys}, and all of them, unless they are skewed.
    */
   private static List<List<Field>> findCandidateKeys(
-      Stage stage, Scan scan, List<Column> shuffleKeys, Estimate table, BucketCosts costs) {
+      Stage stage, Scan scan, List<Column> shuffleKeys, Estimator estimator, BucketCosts costs) {
+    Estimate table = estimator.estimateNode(scan);
+    double scannedRowCount =
+        estimator.estimateNode(PlanNodes.findFilteredScan(stage.root(), scan)).maxRowCount();
     List<Column> columns =
         shuffleKeys.stream()
             .map(key -> traceColumn(stage.root(), key))
@@ -123,7 +125,7 @@ public record QueryDemands(List<BucketDemand> demands, double broadcastBytes) {
             .toList();
     return Stream.concat(columns.stream().map(List::of), Stream.of(columns))
         .distinct()
-        .filter(key -> !key.isEmpty() && costs.isBalanced(table, key))
+        .filter(key -> !key.isEmpty() && costs.isBalanced(table, key, scannedRowCount))
         .map(key ->
             Lists.<Column, Field>map(
                 key, column -> new Field(scan.getColumnName(column), column.type())))

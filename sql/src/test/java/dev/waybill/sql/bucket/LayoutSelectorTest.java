@@ -34,13 +34,15 @@ class LayoutSelectorTest {
     "16, 0, 0, true",
     "16, 0.03, 0, true",
     "16, 0.05, 0, false",
-    "16, 0, 0.05, true",
+    "16, 0, 0.03, true",
+    "16, 0, 0.05, false",
     "16, 0, 0.5, false",
     "16, 0.5, 0, false",
-    "400, 0.001, 0.005, true",
+    "400, 0.001, 0.001, true",
+    "400, 0.001, 0.005, false",
     "400, 0.005, 0, false"
   })
-  void sharesAKeyUnlessOneValueWouldDominateAPass(
+  void sharesAKeyUnlessOneValueWouldDominateAPassOrExceedATask(
       int workerCount, double nullFraction, double hotFraction, boolean isShared) {
     ClusterShape shape = createShape(workerCount);
     List<BucketDemand> demands =
