@@ -325,6 +325,18 @@ public final class CostModel {
     return chooseWindowPartitionCount(COLLIDING_SEGMENT_COUNT * byteCount);
   }
 
+  /**
+   * Like {@link #chooseWindowPartitionCount}, for a join with an inequality. It holds the hash
+   * table of its smaller input, and sorts as many bytes again for its index.
+   */
+  public int chooseInequalityPartitionCount(Estimate left, Estimate right) {
+    return chooseWindowPartitionCount(
+        2
+            * Math.min(
+                getTableBytes(JoinInput.of(left, false)),
+                getTableBytes(JoinInput.of(right, false))));
+  }
+
   private JoinStrategy chooseDistribution(
       JoinType type, boolean hasKeys, JoinInput probe, JoinInput build, boolean swapsInputs) {
     double buildCost =

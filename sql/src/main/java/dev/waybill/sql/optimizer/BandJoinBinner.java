@@ -32,7 +32,7 @@ import java.util.Map;
  */
 final class BandJoinBinner {
   /** One in this many right rows is repeated, and the bins have this many times too many pairs. */
-  private static final long BANDS_PER_BIN = 8;
+  private static final long BANDS_PER_BIN = 4;
 
   private BandJoinBinner() {}
 

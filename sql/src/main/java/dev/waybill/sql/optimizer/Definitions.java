@@ -42,7 +42,21 @@ final class Definitions {
 
   /** Returns a plan with the outputs of {@code plan} whose copies cost little. */
   PlanNode sharePlan(PlanNode plan) {
-    return isCheapToRepeat(plan) ? plan : definePlan(plan, List.of());
+    if (isCheapToRepeat(plan)) {
+      return plan;
+    }
+    return hasCheapBranch(plan)
+        ? PlanNodes.mapInputs(plan, this::sharePlan)
+        : definePlan(plan, List.of());
+  }
+
+  /** Returns whether {@code node} is a union, of which only some branches require a definition. */
+  private static boolean hasCheapBranch(PlanNode node) {
+    return switch (node) {
+      case Project project -> hasCheapBranch(project.input());
+      case Union _ -> node.inputs().stream().anyMatch(Definitions::isCheapToRepeat);
+      default -> false;
+    };
   }
 
   static boolean isCheapToRepeat(PlanNode node) {

@@ -183,12 +183,11 @@ final class InequalityAggregator {
                         allocator)));
     List<Expression> conditions = new ArrayList<>(List.of(Expressions.createNot(isRight)));
     if (join.type() == JoinType.INNER) {
-      calls.add(
-          Windows.createCall(
-              AggregateHandle.COUNT, List.of(), isRight, WindowFrame.DEFAULT, allocator));
       conditions.add(
           Expressions.createComparison(
-              ComparisonOperator.GREATER, calls.getLast().output(), Literal.of(Type.BIGINT, 0L)));
+              ComparisonOperator.GREATER,
+              ensureMatchCount(calls, isRight),
+              Literal.of(Type.BIGINT, 0L)));
     }
     var window =
         new Window(
@@ -198,6 +197,21 @@ final class InequalityAggregator {
             List.of(),
             List.copyOf(calls));
     return mergeResults(PlanNodes.createFilter(window, conditions), calls);
+  }
+
+  /** Returns the output of the call that counts the right rows, which it adds if there is none. */
+  private Column ensureMatchCount(List<WindowCall> calls, Column isRight) {
+    for (WindowCall call : calls) {
+      if (call.function() == AggregateHandle.COUNT
+          && call.arguments().isEmpty()
+          && isRight.equals(call.filter())) {
+        return call.output();
+      }
+    }
+    calls.add(
+        Windows.createCall(
+            AggregateHandle.COUNT, List.of(), isRight, WindowFrame.DEFAULT, allocator));
+    return calls.getLast().output();
   }
 
   private PlanNode projectValues(

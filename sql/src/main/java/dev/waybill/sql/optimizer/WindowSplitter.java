@@ -141,8 +141,8 @@ final class WindowSplitter {
     PlanNode input = window.input();
     PlanNode population = ColumnPruner.pruneColumns(restoreWindows(input), keyColumns);
     if (!Definitions.isCheapToRepeat(population)) {
-      input = context.definitions().definePlan(input, List.of());
-      population = PlanNodes.selectColumns(input, keyColumns);
+      input = context.definitions().sharePlan(input);
+      population = ColumnPruner.pruneColumns(input, keyColumns);
     }
     ColumnAllocator allocator = context.allocator();
     PlanNode sample = RangeSampler.sampleKeys(population, keys, rangeCount, estimate, allocator);

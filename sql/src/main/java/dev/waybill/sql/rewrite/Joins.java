@@ -175,6 +175,13 @@ public final class Joins {
         : null;
   }
 
+  /** Returns whether a condition of {@code join} orders a value of each input. */
+  public static boolean hasInequality(Join join) {
+    return getConditions(join).stream()
+        .anyMatch(condition ->
+            matchInequality(condition, join.left().outputs(), join.right().outputs()) != null);
+  }
+
   /** Returns whether {@code expression} reads some of {@code columns} and no other column. */
   public static boolean readsOnly(Expression expression, Collection<Column> columns) {
     Set<Column> referenced = Expressions.findColumns(expression);

@@ -5,6 +5,7 @@ import dev.waybill.plan.bucket.BucketLayout;
 import dev.waybill.plan.estimate.TableEstimate;
 import dev.waybill.plan.node.BucketSource;
 import dev.waybill.plan.node.Filter;
+import dev.waybill.plan.node.Join;
 import dev.waybill.plan.node.PlanNode;
 import dev.waybill.plan.node.PlanStageId;
 import dev.waybill.plan.node.RangeIndex;
@@ -23,6 +24,7 @@ import dev.waybill.sql.cost.Estimate;
 import dev.waybill.sql.cost.Estimator;
 import dev.waybill.sql.rewrite.ColumnAllocator;
 import dev.waybill.sql.rewrite.ColumnRenamer;
+import dev.waybill.sql.rewrite.Joins;
 import dev.waybill.sql.rewrite.Lists;
 import dev.waybill.sql.rewrite.PlanValidator;
 import java.util.HashSet;
@@ -204,6 +206,15 @@ public final class StagePlanner {
     for (Window window : root.findNodes(Window.class)) {
       double byteCount = estimator.estimateNode(window.input()).getByteCount();
       count = Math.max(count, costModel.chooseWindowPartitionCount(byteCount));
+    }
+    for (Join join : root.findNodes(Join.class)) {
+      if (!join.keys().isEmpty() && Joins.hasInequality(join)) {
+        count =
+            Math.max(
+                count,
+                costModel.chooseInequalityPartitionCount(
+                    estimator.estimateNode(join.left()), estimator.estimateNode(join.right())));
+      }
     }
     for (RangeIndex range : root.findNodes(RangeIndex.class)) {
       double byteCount = estimator.estimateNode(range).getByteCount();

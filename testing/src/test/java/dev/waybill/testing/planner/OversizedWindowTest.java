@@ -3,6 +3,7 @@ package dev.waybill.testing.planner;
 import dev.waybill.plan.node.RangeIndex;
 import java.io.IOException;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -28,12 +29,26 @@ class OversizedWindowTest extends OversizedGroupFixture {
             "median(gauge) OVER (%s), count(DISTINCT tick) OVER (%<s), sum(id) OVER (%<s)",
             "sum(gauge) OVER total, count(*) OVER total, last_value(note IGNORE NULLS) OVER total",
             "min(id) OVER (total ROWS BETWEEN 1 FOLLOWING AND UNBOUNDED FOLLOWING), lead(id, 3) OVER total, lag(id) OVER total",
+            "row_number() OVER total, max(amount) OVER (total ROWS 7 PRECEDING), sum(id) OVER (total ROWS BETWEEN 2 FOLLOWING AND 7 FOLLOWING), min(gauge) OVER (%s ORDER BY id ROWS 7 PRECEDING)",
             "ntile(5) OVER total, ntile(3) OVER (%s ORDER BY amount, id)")
         .flatMap(calls ->
             Stream.of("", "PARTITION BY site")
                 .map(partition ->
                     "SELECT id, %s FROM readings WINDOW tied AS (%s ORDER BY tick DESC NULLS FIRST), total AS (%<s ORDER BY tick DESC NULLS FIRST, id)"
                         .formatted(calls.formatted(partition), partition)));
+  }
+
+  @Test
+  void definesOnlyTheCostlyBranchOfAUnion() throws IOException {
+    String sql =
+        """
+        SELECT id, max(amount) OVER (PARTITION BY site ORDER BY id ROWS 3 PRECEDING)
+        FROM (SELECT id, site, amount FROM readings
+              UNION ALL SELECT -1 - tick, min(site), max(amount) FROM readings GROUP BY tick)\
+        """;
+
+    assertDivided(sql, RangeIndex.class);
+    fixture.assertPlansEqualReference(sql, PLAN_COUNT, FORCED);
   }
 
   @ParameterizedTest
