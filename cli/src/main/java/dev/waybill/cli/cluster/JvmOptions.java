@@ -149,6 +149,8 @@ public final class JvmOptions {
                 "-Xmx" + heapBytes,
                 "-XX:MaxDirectMemorySize=" + memory.getDirectMemoryBytes(),
                 "-XX:TrimNativeHeapInterval=2000",
+                // Each growth of the class metadata below this size would cause a full collection.
+                "-XX:MetaspaceSize=96m",
                 "-D" + TaskPriority.NICENESS_PROPERTY + "=" + TASK_NICENESS,
                 "-XX:ActiveProcessorCount=" + shape.threadCount()));
     if (shape.memoryBytes() < PACKED_LIMIT_BYTES) {

@@ -6,6 +6,7 @@ import dev.waybill.plan.node.ShuffleRead;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.Supplier;
+import java.util.function.ToDoubleFunction;
 
 /** The pending tasks of the stages with one bucket count whose inputs are complete. */
 final class BucketBacklog implements BucketStealing.Backlog {
@@ -15,34 +16,38 @@ final class BucketBacklog implements BucketStealing.Backlog {
   /** A stolen task fetches alone what its owner would fetch together with the adjacent buckets. */
   private static final double REQUEST_NANOS = 100_000;
 
-  /** A task leaves a working owner only if it costs this multiple of its additional requests. */
+  /** A task moves to a busy worker only if it costs this multiple of its additional requests. */
   private static final double MIN_TASK_TO_REQUEST_RATIO = 2;
 
-  private static final double UNMEASURED_TASK_NANOS = 10_000_000;
+  private static final long UNMEASURED_TASK_NANOS = 10_000_000;
 
   private final BucketPass pass;
-  private final BucketPass portablePass;
   private final int workerCount;
-  private final Supplier<double[]> taskNanosByBucket = Suppliers.memoize(this::sumTaskNanos);
+  private final Supplier<double[]> taskNanosByBucket =
+      Suppliers.memoize(() ->
+          sumTaskNanos(
+              stage -> (double) stage.counters.getMeanTaskNanos().orElse(UNMEASURED_TASK_NANOS)));
+  private final Supplier<double[]> portableNanosByBucket =
+      Suppliers.memoize(
+          () -> sumTaskNanos(stage -> isPortable(stage) ? estimateCostNanos(stage) : 0));
 
   private final Supplier<BitSet> coldIndexes;
 
   BucketBacklog(List<StageExecution> stages, int workerCount, ColdBuckets coldBuckets) {
     pass = new BucketPass(stages.stream().filter(StageExecution::isRunnable).toList());
     this.workerCount = workerCount;
-    portablePass = new BucketPass(pass.stages.stream().filter(this::isPortable).toList());
     coldIndexes = Suppliers.memoize(() -> selectColdBuckets(coldBuckets));
   }
 
-  /** Returns whether the tasks of {@code stage} are worth their requests on another worker. */
+  /** Returns whether the tasks of {@code stage} are worth their requests on a busy worker. */
   boolean isPortable(StageExecution stage) {
     return stage.isRepairing()
         || estimateCostNanos(stage) >= MIN_TASK_TO_REQUEST_RATIO * estimateRequestNanos(stage);
   }
 
   @Override
-  public boolean hasPortableTask(int bucketIndex) {
-    return portablePass.hasPendingTask(bucketIndex);
+  public double estimatePortableNanos(int bucketIndex) {
+    return portableNanosByBucket.get()[bucketIndex];
   }
 
   @Override
@@ -68,7 +73,7 @@ final class BucketBacklog implements BucketStealing.Backlog {
     for (StageExecution stage : pass.stages) {
       if (stage.tasks.getPendingTasks().containsTask(bucketIndex)) {
         valueCount = Math.max(valueCount, stage.valuesPerBucket);
-        requestNanos += isPortable(stage) ? estimateRequestNanos(stage) : 0;
+        requestNanos += estimateRequestNanos(stage);
       }
     }
     return COPY_NANOS_PER_VALUE * valueCount + requestNanos;
@@ -99,10 +104,10 @@ final class BucketBacklog implements BucketStealing.Backlog {
     return selectedIndexes;
   }
 
-  private double[] sumTaskNanos() {
+  private double[] sumTaskNanos(ToDoubleFunction<StageExecution> nanosOfStage) {
     double[] sums = new double[pass.pendingBuckets.length()];
-    for (StageExecution stage : portablePass.stages) {
-      double taskNanos = estimateCostNanos(stage);
+    for (StageExecution stage : pass.stages) {
+      double taskNanos = nanosOfStage.applyAsDouble(stage);
       var taskIndexes = new BitSet();
       stage.tasks.getPendingTasks().collectTasks(taskIndexes);
       taskIndexes.stream().forEach(index -> sums[index] += taskNanos);

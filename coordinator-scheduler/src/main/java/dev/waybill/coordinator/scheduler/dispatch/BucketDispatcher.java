@@ -34,7 +34,7 @@ final class BucketDispatcher {
    * The runnable stages with one bucket count.
    *
    * @param priorityPass the stages for which other statements wait. They run ahead of the cycle
-   * @param portablePass the stages whose tasks are worth running on another worker than the owner
+   * @param portablePass the stages whose tasks are worth running on a busy worker besides the owner
    */
   private record Cycle(
       BucketOwnership ownership,

@@ -32,11 +32,11 @@ final class BucketStealing {
   interface Backlog {
     boolean hasPendingTask(int bucketIndex);
 
-    /** Returns whether a pending task of a bucket is worth its requests on another worker. */
-    boolean hasPortableTask(int bucketIndex);
-
-    /** Returns the processor time of those tasks. */
+    /** Returns the running time of the pending tasks of a bucket. */
     double estimateTaskNanos(int bucketIndex);
+
+    /** Returns the processor time of those that are worth their requests on a busy worker. */
+    double estimatePortableNanos(int bucketIndex);
 
     /** Returns whether the owner of a bucket must download it before those tasks. */
     boolean isCold(int bucketIndex);
@@ -77,8 +77,10 @@ final class BucketStealing {
     for (Owner owner : owners) {
       if (owner.stolenBucketIndex >= 0
           && owner.isAvailable
-          && isStealable(owner.stolenBucketIndex)) {
-        stealBucket(owner, owner.stolenBucketIndex);
+          && isStealable(owner.stolenBucketIndex)
+          && (owner.stealsAllTasks || hasTaskFor(owner, owner.stolenBucketIndex))) {
+        owner.stealsAllTasks |= takesAllTasks(owner, owner.stolenBucketIndex);
+        stolenIndexes.set(owner.stolenBucketIndex);
       } else {
         owner.stolenBucketIndex = -1;
         if (owner.isAvailable && owner.bucketIndexes.stream().noneMatch(backlog::hasPendingTask)) {
@@ -127,7 +129,10 @@ final class BucketStealing {
         Collections.max(
             victim.bucketIndexes().reversed(),
             Comparator.comparingDouble(this::estimateOwnerNanos));
-    double taskNanos = backlog.estimateTaskNanos(bucketIndex);
+    double taskNanos =
+        thief.hasIdleSlot
+            ? backlog.estimateTaskNanos(bucketIndex)
+            : backlog.estimatePortableNanos(bucketIndex);
     double minBacklogNanos =
         thief.hasIdleSlot ? MIN_BACKLOG_NANOS : MIN_BACKLOG_NANOS_FOR_BUSY_THIEF;
 
@@ -155,25 +160,30 @@ final class BucketStealing {
   }
 
   private boolean tryTakeReplica(Owner owner) {
-    OptionalInt index = owner.replicaIndexes.stream().filter(this::isStealable).findFirst();
+    OptionalInt index =
+        owner.replicaIndexes.stream()
+            .filter(candidate -> isStealable(candidate) && hasTaskFor(owner, candidate))
+            .findFirst();
     index.ifPresent(bucketIndex -> stealBucket(owner, bucketIndex));
     return index.isPresent();
   }
 
   private void stealBucket(Owner thief, int bucketIndex) {
     thief.stolenBucketIndex = bucketIndex;
-    thief.stealsAllTasks = isDelayed(bucketIndex);
+    thief.stealsAllTasks = takesAllTasks(thief, bucketIndex);
     thief.replicaIndexes.set(bucketIndex);
     stolenIndexes.set(bucketIndex);
   }
 
   private boolean isStealable(int bucketIndex) {
-    return backlog.hasPendingTask(bucketIndex)
-        && !stolenIndexes.get(bucketIndex)
-        && (backlog.hasPortableTask(bucketIndex) || isDelayed(bucketIndex));
+    return backlog.hasPendingTask(bucketIndex) && !stolenIndexes.get(bucketIndex);
   }
 
-  private boolean isDelayed(int bucketIndex) {
-    return stalledIndexes.get(bucketIndex) || backlog.isCold(bucketIndex);
+  private boolean hasTaskFor(Owner thief, int bucketIndex) {
+    return takesAllTasks(thief, bucketIndex) || backlog.estimatePortableNanos(bucketIndex) > 0;
+  }
+
+  private boolean takesAllTasks(Owner thief, int bucketIndex) {
+    return thief.hasIdleSlot || stalledIndexes.get(bucketIndex) || backlog.isCold(bucketIndex);
   }
 }

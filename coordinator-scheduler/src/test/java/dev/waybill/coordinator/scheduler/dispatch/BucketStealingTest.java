@@ -29,8 +29,8 @@ class BucketStealingTest {
     }
 
     @Override
-    public boolean hasPortableTask(int bucketIndex) {
-      return taskNanos.get(bucketIndex) > 0;
+    public double estimatePortableNanos(int bucketIndex) {
+      return taskNanos.get(bucketIndex);
     }
 
     @Override
@@ -92,15 +92,17 @@ class BucketStealingTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"false, -1", "true, 0"})
-  void takesTasksThatAreNotPortableOnlyFromAStalledOwner(boolean isStalled, int expectedIndex) {
+  @CsvSource({"false, false, -1", "true, false, 0", "false, true, 0"})
+  void takesTasksThatAreNotPortableOnlyFromAStalledOwnerOrOnAnIdleSlot(
+      boolean isStalled, boolean hasIdleSlot, int expectedIndex) {
+    owners.getLast().hasIdleSlot = hasIdleSlot;
     owners.getFirst().isStalled = isStalled;
     owners.getLast().replicaIndexes.set(0);
 
     BucketStealing.assignBuckets(owners, new FirstOwnerBacklog(0, 0));
 
     assertThat(owners.getLast().stolenBucketIndex).isEqualTo(expectedIndex);
-    assertThat(owners.getLast().stealsAllTasks).isEqualTo(isStalled);
+    assertThat(owners.getLast().stealsAllTasks).isEqualTo(expectedIndex >= 0);
   }
 
   @Test
