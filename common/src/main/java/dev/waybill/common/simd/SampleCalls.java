@@ -44,6 +44,7 @@ final class SampleCalls {
             () -> SimdKeySets.selectByOffset(longs, longs, ROW_COUNT, 1, intOutput),
             () -> SimdKeySets.selectByHash(longs, longs, ROW_COUNT, intOutput),
             () -> SimdNulls.replaceNulls(longs, flags, ROW_COUNT, 0, longOutput),
+            () -> SimdNulls.spreadValues(longOutput, flags, 0, ROW_COUNT * 2 / 3, ROW_COUNT),
             () -> SimdPacking.packWords(longs, 0, ROW_COUNT, 0, 11, byteOutput, 0),
             () -> SimdPacking.unpackWords(byteOutput, 0, 3, 0, 11, longOutput, 0, ROW_COUNT),
             () -> SimdPacking.collectPatches(longs, 0, ROW_COUNT, 0, 5, longOutput, byteOutput, 0),

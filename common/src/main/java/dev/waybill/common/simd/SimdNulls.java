@@ -18,4 +18,17 @@ public final class SimdNulls {
           .intoArray(target, row);
     }
   }
+
+  /**
+   * Moves {@code values[start, sourceEnd)} to those of the {@code rowCount} rows from {@code start}
+   * that are not NULL.
+   */
+  public static void spreadValues(
+      long[] values, boolean[] nulls, int start, int sourceEnd, int rowCount) {
+    for (int row = start + rowCount - LONG_COUNT; row >= start; row -= LONG_COUNT) {
+      VectorMask<Long> hasValue = VectorMask.fromArray(LONGS, nulls, row).not();
+      sourceEnd -= hasValue.trueCount();
+      LongVector.fromArray(LONGS, values, sourceEnd).expand(hasValue).intoArray(values, row);
+    }
+  }
 }

@@ -91,6 +91,23 @@ public final class Selections {
     }
   }
 
+  /**
+   * Moves the {@code valueCount} values from {@code values[start]} to those of the
+   * {@code rowCount} rows from {@code start} that are not NULL. The NULL rows get any value.
+   */
+  public static void spreadValues(
+      long[] values, boolean[] nulls, int start, int valueCount, int rowCount) {
+    int kernelRowCount = Simd.countKernelRows(rowCount);
+    int sourceEnd = start + valueCount;
+    for (int row = start + rowCount - 1; row >= start + kernelRowCount; row--) {
+      sourceEnd -= countIfEqual(nulls[row], false);
+      values[row] = values[sourceEnd];
+    }
+    if (kernelRowCount > 0) {
+      SimdNulls.spreadValues(values, nulls, start, sourceEnd, kernelRowCount);
+    }
+  }
+
   public static void gatherLongs(long[] source, int[] indexes, int count, long[] target) {
     for (int index = 0; index < count; index++) {
       target[index] = source[indexes[index]];

@@ -134,6 +134,25 @@ class SimdTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
+  void spreadsValuesBetweenNulls(boolean isEnabled) {
+    Simd.setEnabled(isEnabled);
+    for (int index = 0; index < CASE_COUNT; index++) {
+      int start = random.nextInt(20);
+      int end = start + random.nextInt(100);
+      long[] original = random.longs(end).toArray();
+      boolean[] nulls = createFlags(end);
+      int[] rows = IntStream.range(0, end).filter(row -> row < start || !nulls[row]).toArray();
+      long[] values = original.clone();
+
+      Selections.spreadValues(values, nulls, start, rows.length - start, end - start);
+
+      assertThat(Arrays.stream(rows).mapToLong(row -> values[row]).toArray())
+          .isEqualTo(Arrays.copyOf(original, rows.length));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
   void marksAndExpandsRuns(boolean isEnabled) {
     Simd.setEnabled(isEnabled);
     for (int index = 0; index < CASE_COUNT; index++) {

@@ -15,7 +15,7 @@ public final class ColumnReader implements AutoCloseable {
   private static final int BITMAP_WORD_COUNT = Batch.MAX_ROW_COUNT / Long.SIZE + 1;
 
   /** Reading run by run is faster than scattering when the runs of values are this long. */
-  private static final int MIN_MEAN_RUN_LENGTH = 32;
+  private static final int MIN_MEAN_RUN_LENGTH = 64;
 
   private final Type type;
   private final boolean truncatesNanoseconds;
@@ -180,18 +180,15 @@ public final class ColumnReader implements AutoCloseable {
   }
 
   private void readAndScatterValues(int start, int count, int valueCount) {
-    fillNullRows(start, start + count);
-    int valueIndex = 0;
-    for (int wordIndex = 0; valueIndex < valueCount; wordIndex++) {
-      int wordStartRow = start + wordIndex * Long.SIZE;
-      for (long bits = validity[wordIndex]; bits != 0; bits &= bits - 1) {
-        int row = wordStartRow + Long.numberOfTrailingZeros(bits);
-        nulls[row] = false;
-        valueIndexes[valueIndex++] = row;
+    hasNulls = true;
+    for (int wordStart = 0; wordStart < count; wordStart += Long.SIZE) {
+      long rowBits = -1L >>> -Math.min(count - wordStart, Long.SIZE);
+      for (long bits = ~validity[wordStart >>> 6] & rowBits; bits != 0; bits &= bits - 1) {
+        nulls[start + wordStart + Long.numberOfTrailingZeros(bits)] = true;
       }
     }
     decoder.readValues(valueCount, start);
-    decoder.scatterValues(valueCount, valueIndexes, count, start, nulls);
+    decoder.scatterValues(valueCount, count, start, nulls);
   }
 
   private void gatherRows(int[] rows, int start, int count, int valueCount, boolean spanHasNulls) {

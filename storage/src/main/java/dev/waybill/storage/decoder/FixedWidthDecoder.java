@@ -4,6 +4,7 @@ import dev.waybill.common.io.ByteReader;
 import dev.waybill.common.io.LittleEndian;
 import dev.waybill.common.vector.Int128Vector;
 import dev.waybill.common.vector.LongVector;
+import dev.waybill.common.vector.Selections;
 import dev.waybill.common.vector.Vector;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -83,11 +84,10 @@ final class FixedWidthDecoder extends ValueDecoder {
   }
 
   @Override
-  void scatterValues(
-      int valueCount, int[] targetRows, int rowCount, int targetOffset, boolean[] nulls) {
-    scatterWords(low, targetOffset, valueCount, targetRows);
+  void scatterValues(int valueCount, int rowCount, int targetOffset, boolean[] nulls) {
+    Selections.spreadValues(low, nulls, targetOffset, valueCount, rowCount);
     if (isInt128) {
-      scatterWords(high, targetOffset, valueCount, targetRows);
+      Selections.spreadValues(high, nulls, targetOffset, valueCount, rowCount);
     }
   }
 
@@ -164,14 +164,13 @@ final class FixedWidthDecoder extends ValueDecoder {
 
   private static void gatherWords(
       long[] source, int[] indexes, int count, long[] target, int targetOffset) {
+    if (targetOffset == 0) {
+      // C2 compiles a loop without an offset to half the time (journal/worker-cpu.md).
+      Selections.gatherLongs(source, indexes, count, target);
+      return;
+    }
     for (int index = 0; index < count; index++) {
       target[targetOffset + index] = source[indexes[index]];
-    }
-  }
-
-  private static void scatterWords(long[] words, int offset, int count, int[] targetIndexes) {
-    for (int index = count - 1; index >= 0; index--) {
-      words[targetIndexes[index]] = words[offset + index];
     }
   }
 }

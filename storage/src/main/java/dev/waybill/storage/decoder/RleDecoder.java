@@ -2,6 +2,7 @@ package dev.waybill.storage.decoder;
 
 import dev.waybill.common.io.ByteReader;
 import dev.waybill.common.io.LittleEndian;
+import dev.waybill.common.vector.Batch;
 import dev.waybill.storage.parquet.ParquetErrors;
 import java.util.Arrays;
 
@@ -9,6 +10,12 @@ import java.util.Arrays;
 final class RleDecoder {
   /** The most bits that one unaligned 64-bit load provides at any bit position. */
   private static final int BITS_PER_LOAD = 56;
+
+  /** A repeated run of up to this many values is stored without a branch on its length. */
+  private static final int SHORT_RUN_LENGTH = 16;
+
+  /** Decoding all values of short runs is faster than searching them from this selected share. */
+  private static final int MAX_VALUES_PER_SELECTED_VALUE = 32;
 
   private final ByteReader input;
   private final byte[] data;
@@ -18,6 +25,7 @@ final class RleDecoder {
   private boolean isPackedRun;
   private int repeatedValue;
   private long bitPosition;
+  private int[] scratch = new int[0];
 
   RleDecoder(ByteReader input, int bitWidth) {
     if (bitWidth > Integer.SIZE) {
@@ -47,6 +55,9 @@ final class RleDecoder {
   void readValues(int count, int[] target, int targetOffset) {
     int end = targetOffset + count;
     for (int start = targetOffset; start < end; ) {
+      if (remainingInRun == 0) {
+        start = readRepeatedRuns(target, start, end);
+      }
       int length = getRunLength(end - start);
       if (isPackedRun) {
         unpackValues(target, start, start + length);
@@ -61,9 +72,19 @@ final class RleDecoder {
   /**
    * Consumes {@code valueCount} values and stores those at the sorted {@code indexes[0, count)}.
    */
-  void gatherValues(int valueCount, int[] indexes, int count, int[] target, int targetOffset) {
+  void gatherValues(
+      int valueCount, int[] indexes, int count, int[] target, int targetOffset) {
     int selectionIndex = 0;
     for (int start = 0; start < valueCount; ) {
+      if (remainingInRun == 0 && !isPackedRun && count * MAX_VALUES_PER_SELECTED_VALUE >= valueCount) {
+        if (scratch.length < valueCount) {
+          scratch = new int[Batch.getScratchLength(valueCount)];
+        }
+        start = readRepeatedRuns(scratch, start, valueCount);
+        for (; selectionIndex < count && indexes[selectionIndex] < start; selectionIndex++) {
+          target[targetOffset + selectionIndex] = scratch[indexes[selectionIndex]];
+        }
+      }
       int length = getRunLength(valueCount - start);
       int end = start + length;
       if (isPackedRun) {
@@ -121,6 +142,41 @@ final class RleDecoder {
       advance(count);
     }
     return isRepeated;
+  }
+
+  /**
+   * Stores the next runs in {@code target} from {@code start}, while they are valid repetitions with
+   * a header of one byte that end before {@code end}. Returns the index after them, and may
+   * overwrite the elements up to {@code end}. Requires that the current run is consumed.
+   */
+  private int readRepeatedRuns(int[] target, int start, int end) {
+    int valueBytes = (bitWidth + 7) >>> 3;
+    long valueMask = (1L << (Byte.SIZE * valueBytes)) - 1;
+    int position = input.getPosition();
+    int inputEnd = position + input.getRemainingBytes();
+    while (position + valueBytes < inputEnd) {
+      long word = LittleEndian.getLong(data, position);
+      int length = ((int) word & 0xFF) >>> 1;
+      long value = (word >>> Byte.SIZE) & valueMask;
+      if (((word & 0x81) | (value >>> bitWidth)) != 0 || length + SHORT_RUN_LENGTH >= end - start) {
+        break;
+      }
+      int filledCount = 0;
+      do {
+        fillShortRun(target, start + filledCount, (int) value);
+        filledCount += SHORT_RUN_LENGTH;
+      } while (filledCount < length);
+      start += length;
+      position += 1 + valueBytes;
+    }
+    var _ = input.consumeBytes(position - input.getPosition());
+    return start;
+  }
+
+  private static void fillShortRun(int[] target, int start, int value) {
+    for (int index = 0; index < SHORT_RUN_LENGTH; index++) {
+      target[start + index] = value;
+    }
   }
 
   /** Returns the number of values, from 1 to {@code limit}, that the current run provides. */

@@ -4,6 +4,7 @@ import dev.waybill.common.io.ByteReader;
 import dev.waybill.common.io.LittleEndian;
 import dev.waybill.common.vector.BytesVector;
 import dev.waybill.common.vector.DictionaryVector;
+import dev.waybill.common.vector.Selections;
 import dev.waybill.common.vector.Vector;
 import dev.waybill.storage.parquet.ParquetErrors;
 import java.util.Arrays;
@@ -116,10 +117,13 @@ final class StringDecoder extends ValueDecoder {
 
   @Override
   void scatterValues(
-      int valueCount, int[] targetRows, int rowCount, int targetOffset, boolean[] nulls) {
+      int valueCount, int rowCount, int targetOffset, boolean[] nulls) {
     if (dictionaryIds != null) {
-      for (int index = valueCount - 1; index >= 0; index--) {
-        ids[targetRows[index]] = ids[targetOffset + index];
+      // A NULL row takes the id of a preceding value, which is valid.
+      int source = targetOffset + valueCount - 1;
+      for (int row = targetOffset + rowCount - 1; row >= targetOffset; row--) {
+        ids[row] = ids[Math.max(source, targetOffset)];
+        source -= Selections.countIfEqual(nulls[row], false);
       }
       return;
     }
