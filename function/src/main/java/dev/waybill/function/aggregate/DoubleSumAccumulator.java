@@ -40,6 +40,13 @@ final class DoubleSumAccumulator extends ArrayAccumulator {
     return getExactSum(groupId, total).toDouble();
   }
 
+  /** Returns the sum of a group if it needed no rounding, and otherwise NaN. */
+  double getUnroundedSum(int groupId) {
+    return terms[2 * groupId + 1] == 0 && findRemainder(groupId) == null
+        ? terms[2 * groupId]
+        : Double.NaN;
+  }
+
   /** Stores the sum of a group in {@code target} and returns it. */
   ExactNumber getExactSum(int groupId, ExactNumber target) {
     target.clear();

@@ -58,6 +58,8 @@ final class MomentAccumulator extends CompositeAccumulator {
     }
   }
 
+  private static final double MAX_EXACT_INTEGER = 0x1p53;
+
   private final Statistic statistic;
   private final CountAccumulator counts = addComponent(new CountAccumulator());
   private final Map<Term, List<Addend>> addendsByTerm = new EnumMap<>(Term.class);
@@ -107,9 +109,12 @@ final class MomentAccumulator extends CompositeAccumulator {
         yield polynomial.divideBy(count * count * count);
       }
       default -> {
-        addMonomial(1, 1, product);
-        addMonomial(-1, 0, product.leftFactor, product.rightFactor);
-        double centralSum = polynomial.divideBy(count);
+        double centralSum = computeIntegerNumerator(product, count) / count;
+        if (Double.isNaN(centralSum)) {
+          addMonomial(1, 1, product);
+          addMonomial(-1, 0, product.leftFactor, product.rightFactor);
+          centralSum = polynomial.divideBy(count);
+        }
         // A square that underflows can make the difference negative.
         yield product.leftFactor == product.rightFactor ? Math.max(0, centralSum) : centralSum;
       }
@@ -157,6 +162,28 @@ final class MomentAccumulator extends CompositeAccumulator {
     } else {
       output.appendNull();
     }
+  }
+
+  /**
+   * Returns {@code count * sum(x * y) - sum(x) * sum(y)}, rounded once, if the sums are integers
+   * whose products are exact doubles. Otherwise returns NaN.
+   */
+  private double computeIntegerNumerator(Term product, double count) {
+    double minuend = count * getIntegerSum(product);
+    double subtrahend = getIntegerSum(product.leftFactor) * getIntegerSum(product.rightFactor);
+    // Adding 0.0 replaces -0.0.
+    return Math.max(Math.abs(minuend), Math.abs(subtrahend)) < MAX_EXACT_INTEGER
+        ? minuend - subtrahend + 0.0
+        : Double.NaN;
+  }
+
+  /** Returns the sum of {@code term} if it is an integer that needed no rounding, or NaN. */
+  private double getIntegerSum(@Nullable Term term) {
+    List<Addend> addends = getAddends(term);
+    double sum = addends.getFirst().sums.getUnroundedSum(currentGroupId);
+    boolean hasError =
+        addends.size() > 1 && addends.get(1).sums.getUnroundedSum(currentGroupId) != 0;
+    return !hasError && sum == Math.rint(sum) ? sum : Double.NaN;
   }
 
   /** Adds {@code coefficient * count^countExponent}, times the sum of each of {@code terms}. */

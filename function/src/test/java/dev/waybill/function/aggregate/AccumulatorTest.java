@@ -123,6 +123,31 @@ class AccumulatorTest {
   }
 
   @Test
+  void computesTheSameVarianceOfIntegersAsOfShiftedValues() {
+    var generator = new Random(1);
+    for (int bitCount = 1; bitCount < 32; bitCount++) {
+      long bound = 1L << bitCount;
+      List<Double> values =
+          generator.longs(2 * bitCount + 1, -bound / 2, bound).mapToObj(x -> (double) x).toList();
+      BigInteger sum = BigInteger.ZERO;
+      BigInteger squareSum = BigInteger.ZERO;
+      for (double value : values) {
+        sum = sum.add(BigInteger.valueOf((long) value));
+        squareSum = squareSum.add(BigInteger.valueOf((long) value).pow(2));
+      }
+      double count = values.size();
+      double expected =
+          squareSum.multiply(BigInteger.valueOf(values.size())).subtract(sum.pow(2)).doubleValue()
+              / count
+              / count;
+
+      assertAlwaysReturns("var_pop", Type.DOUBLE, values, expected);
+      assertAlwaysReturns(
+          "var_pop", Type.DOUBLE, values.stream().map(value -> value + 0.5).toList(), expected);
+    }
+  }
+
+  @Test
   void averagesIntervalsWithRemainders() {
     assertAlwaysReturns(
         "avg",
