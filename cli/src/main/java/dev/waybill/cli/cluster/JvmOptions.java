@@ -89,6 +89,17 @@ public final class JvmOptions {
           "-XX:-AOTReplayTraining");
 
   /**
+   * Threads that run the same profiled method contend for its counters, which makes it up to 25
+   * times slower on 16 threads. A large worker therefore compiles early (journal/jvm.md). These
+   * override {@link #WORKER_COMPILER_OPTIONS}.
+   */
+  private static final List<String> LARGE_WORKER_THRESHOLDS =
+      List.of(
+          "-XX:Tier4InvocationThreshold=5000",
+          "-XX:Tier4CompileThreshold=15000",
+          "-XX:Tier4BackEdgeThreshold=40000");
+
+  /**
    * These slow warm string functions, so only the coordinator and a worker with few cores for C2
    * gain from them.
    */
@@ -103,6 +114,7 @@ public final class JvmOptions {
           "-XX:CompileCommand=CompileThresholdScaling,dev.waybill.common.simd.Simd*::*,0.01");
 
   private static final int MAX_SMALL_WORKER_THREAD_COUNT = 3;
+  private static final int MIN_LARGE_WORKER_THREAD_COUNT = 8;
 
   /** Gives a task thread a third of the weight of the threads that serve and compile. */
   private static final int TASK_NICENESS = 5;
@@ -186,8 +198,9 @@ public final class JvmOptions {
     }
     if (shape.threadCount() <= MAX_SMALL_WORKER_THREAD_COUNT) {
       options.addAll(INLINING_LIMITS);
+    } else if (shape.threadCount() >= MIN_LARGE_WORKER_THREAD_COUNT) {
+      options.addAll(LARGE_WORKER_THRESHOLDS);
     }
-
     PER_BATCH_METHODS.forEach(
         name -> options.add("-XX:CompileCommand=dontinline,dev.waybill.*::" + name));
     return completeOptions("worker", options);
