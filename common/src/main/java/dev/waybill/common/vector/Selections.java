@@ -92,8 +92,8 @@ public final class Selections {
   }
 
   /**
-   * Moves the {@code valueCount} values from {@code values[start]} to those of the
-   * {@code rowCount} rows from {@code start} that are not NULL. The NULL rows get any value.
+   * Moves the {@code valueCount} values from {@code values[start]} to those of the {@code rowCount}
+   * rows from {@code start} that are not NULL. The NULL rows get any value.
    */
   public static void spreadValues(
       long[] values, boolean[] nulls, int start, int valueCount, int rowCount) {

@@ -20,14 +20,19 @@ public final class JoinEstimator {
   /** Containment predicts that every row matches, but then nobody would write an anti join. */
   private static final double MIN_UNMATCHED_FRACTION = 0.1;
 
+  /** A filter on a correlated column leaves fewer distinct values than estimated. */
+  private static final double DISTINCT_COUNT_ERROR_FACTOR = 2;
+
   private final Estimate left;
   private final Estimate right;
 
   /** The columns of both inputs in the pairs that match. */
   private final Map<Column, ColumnEstimate> matchedColumns = new LinkedHashMap<>();
 
+  private final int keyCount;
   private double pairSelectivity = 1;
   private double leftKeyCoverage = 1;
+  private double rightKeyCoverage = 1;
 
   private JoinEstimator(Estimate left, Estimate right, List<Expression> conditions) {
     this.left = left;
@@ -46,6 +51,7 @@ public final class JoinEstimator {
         equalities.add(equality);
       }
     }
+    keyCount = equalities.size();
     applyEqualities(equalities);
     if (!equalities.isEmpty()) {
       repeatMatchedRow(left, Lists.map(equalities, Joins.Equality::left), right);
@@ -103,13 +109,21 @@ public final class JoinEstimator {
 
   /**
    * The values that a filter leaves of the larger domain are assumed to lie in the smaller one, as
-   * the selected days of a calendar do. If they are too many for that, they are a random part.
+   * the selected days of a calendar do. If they are too many for that, they lie in its range, as
+   * days do among those of weekly snapshots, or else they are a random part.
    */
   private static double getSharedDomainSize(ColumnEstimate first, ColumnEstimate second) {
-    double smallerSize = Math.min(first.domainSize(), second.domainSize());
-    return Math.max(first.distinctCount(), second.distinctCount()) <= smallerSize
-        ? smallerSize
-        : Math.max(first.domainSize(), second.domainSize());
+    ColumnEstimate smaller = first.domainSize() <= second.domainSize() ? first : second;
+    double distinctCount = Math.max(first.distinctCount(), second.distinctCount());
+    if (distinctCount <= smaller.domainSize()) {
+      return smaller.domainSize();
+    }
+    double largerSize = Math.max(first.domainSize(), second.domainSize());
+    // An unknown range is NaN.
+    double rangeSize = smaller.maximum() - smaller.minimum() + 1;
+    return distinctCount <= DISTINCT_COUNT_ERROR_FACTOR * rangeSize
+        ? Math.min(Math.max(rangeSize, distinctCount), largerSize)
+        : largerSize;
   }
 
   private void applyEqualities(List<Joins.Equality> equalities) {
@@ -126,6 +140,7 @@ public final class JoinEstimator {
       leftSourceRowCount = Math.max(leftSourceRowCount, leftKey.sourceRowCount());
       rightSourceRowCount = Math.max(rightSourceRowCount, rightKey.sourceRowCount());
       leftKeyCoverage *= estimateCoverage(leftKey, rightKey);
+      rightKeyCoverage *= estimateCoverage(rightKey, leftKey);
       if (!equality.isNullSafe()) {
         pairSelectivity *= (1 - leftKey.nullFraction()) * (1 - rightKey.nullFraction());
         restrictKey(equality.left(), leftKey, rightKey);
@@ -157,7 +172,20 @@ public final class JoinEstimator {
     return Math.min(leftKeyCoverage, right.rowCount() * pairSelectivity);
   }
 
+  /** Repeating the matched rows of {@code input} adds no values to its columns. */
+  private void limitDistinctCounts(Estimate input, double keyCoverage) {
+    for (Column column : input.columns().keySet()) {
+      matchedColumns.computeIfPresent(
+          column, (_, estimate) -> estimate.limitDistinctCount(input.rowCount() * keyCoverage));
+    }
+  }
+
   private Estimate estimateInnerJoin() {
+    // The product of the coverages of correlated keys is too small.
+    if (keyCount == 1) {
+      limitDistinctCounts(left, leftKeyCoverage);
+      limitDistinctCounts(right, rightKeyCoverage);
+    }
     return new Estimate(getPairCount(), left.maxRowCount() * right.maxRowCount(), matchedColumns);
   }
 

@@ -50,6 +50,9 @@ final class AggregationPushdown {
   /** The same where rows may cross a network, which costs far more than a useless aggregate. */
   private static final double MAX_NETWORK_ROW_RATIO = 0.8;
 
+  /** From this ratio of a row's later cost to that of aggregating it, the estimates are ignored. */
+  private static final double MIN_SPECULATIVE_COST_RATIO = 3;
+
   private final OptimizerContext context;
   private final List<AggregateCall> calls;
 
@@ -324,6 +327,9 @@ final class AggregationPushdown {
       return true;
     }
     Estimate estimate = context.estimator().estimateNode(node);
+    if (consumer == Consumer.SHUFFLE_JOIN && isWorthTrying(node, demand)) {
+      return true;
+    }
     double rowRatio =
         consumer == Consumer.PIPELINE
             ? getLocalRowRatio(node, demand.keys())
@@ -334,6 +340,19 @@ final class AggregationPushdown {
                 : MAX_ROW_RATIO)
         && getAggregatingRowCost(node, demand, consumer) + rowRatio * demand.rowCost()
             < getPlainRowCost(node, demand, consumer);
+  }
+
+  /**
+   * Estimates assume independent keys in random order, but the lines of an order share its customer
+   * and date, and are adjacent. An aggregate that finds no such rows bypasses itself.
+   */
+  private boolean isWorthTrying(PlanNode node, Demand demand) {
+    Estimate estimate = context.estimator().estimateNode(node);
+    double aggregationCost =
+        CostModel.getAggregationCost(1, estimate.getWidth(demand.keys()), calls.size());
+    return estimate.rowCount() > CostModel.SINGLE_TASK_ROW_COUNT
+        && Aggregates.hasNarrowStates(calls)
+        && demand.rowCost() > MIN_SPECULATIVE_COST_RATIO * aggregationCost;
   }
 
   private double getPlainRowCost(PlanNode node, Demand demand, Consumer consumer) {

@@ -68,6 +68,18 @@ public final class Aggregates {
             !call.isDistinct() && call.orderBy().isEmpty() && getFunction(call).isDecomposable());
   }
 
+  /**
+   * Returns whether each state of the decomposable {@code calls} is one column, so that a partial
+   * aggregate that bypasses itself costs nearly nothing.
+   */
+  public static boolean hasNarrowStates(List<AggregateCall> calls) {
+    return countStateColumns(calls) == calls.size();
+  }
+
+  public static int countStateColumns(List<AggregateCall> calls) {
+    return calls.stream().mapToInt(call -> getFunction(call).stateTypes().size()).sum();
+  }
+
   /** Returns the inputs, filters and ORDER BY columns of {@code calls}. */
   public static List<Column> findArgumentColumns(List<AggregateCall> calls) {
     Set<Column> columns = new LinkedHashSet<>();

@@ -140,7 +140,8 @@ final class Exchanges {
 
   /**
    * Shuffles by {@code keys}. If {@code input} ends in a partial aggregate, its groups are merged
-   * after the shuffle, and only there if tasks have too few rows per group to reduce them before.
+   * after the shuffle. Wide states are computed only there if tasks have too few rows per group to
+   * reduce them before.
    */
   Fragment shuffleAndMerge(Fragment input, List<Column> keys) {
     if (!(input.branches().getFirst().root() instanceof Aggregate partial)
@@ -149,6 +150,7 @@ final class Exchanges {
     }
     if (input.branches().size() == 1
         && !costModel.triesLocalReduction()
+        && !Aggregates.hasNarrowStates(partial.calls())
         && estimator.estimateRowCount(partial) >= estimator.estimateRowCount(partial.input())) {
       Fragment rows =
           input

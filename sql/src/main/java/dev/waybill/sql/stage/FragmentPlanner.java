@@ -54,6 +54,9 @@ final class FragmentPlanner {
 
   private static final double MIN_RESULT_FILE_BYTES = 16 << 20;
 
+  /** An average of doubles has this many state columns, a variance 10 and a correlation 25. */
+  private static final int MAX_STATE_COLUMNS_PER_CALL = 4;
+
   private final Exchanges exchanges;
   private final Estimator estimator;
   private final CostModel costModel;
@@ -234,7 +237,10 @@ final class FragmentPlanner {
     if (aggregate.step().producesState() || canGroupInPlace(input, keys, isDecomposable)) {
       return input.append(aggregate);
     }
-    if (!isDecomposable || isCheck || isPartiallyAggregated(aggregate, input)) {
+    if (!isDecomposable
+        || isCheck
+        || isPartiallyAggregated(aggregate, input)
+        || prefersArgumentsToStates(aggregate)) {
       return groupRows(input, keys, preferredKeys).append(aggregate);
     }
     Aggregates.SplitCalls calls = Aggregates.splitCalls(aggregate.calls(), allocator);
@@ -277,41 +283,30 @@ final class FragmentPlanner {
         && costModel.hasOversizedGroup(estimator.estimateNode(root), hashKeys);
   }
 
+  /** Returns whether a partial aggregate would multiply the columns without removing rows. */
+  private boolean prefersArgumentsToStates(Aggregate aggregate) {
+    Estimate input = estimator.estimateNode(aggregate.input());
+    return !aggregate.step().consumesState()
+        && Aggregates.countStateColumns(aggregate.calls())
+            > MAX_STATE_COLUMNS_PER_CALL * aggregate.calls().size()
+        && costModel.estimatePartialRowCount(input, aggregate.keys()) >= input.rowCount()
+        && costModel.isEvenlySpread(input, aggregate.keys());
+  }
+
   /** Returns whether an earlier plan already put a local step below {@code aggregate}. */
   private static boolean isPartiallyAggregated(Aggregate aggregate, Fragment input) {
     return aggregate.step().consumesState()
         && (input.isMaterialized() || aggregate.input() instanceof Union);
   }
 
-  /**
-   * Shuffles before the expansion if all projections share an evenly spread key of the consumer, or
-   * if many tasks would each expand the same groups of a partial aggregate.
-   */
   private Fragment planExpand(Expand expand, List<Column> preferredKeys) {
     List<Column> sharedKeys =
         sharesPartitioning
             ? findSourceColumns(PlanNodes.getUniformAssignments(expand), preferredKeys)
             : List.of();
-    Fragment input = planNode(expand.input(), sharedKeys);
-    if (costModel.isEvenlySpread(estimator.estimateNode(expand.input()), sharedKeys)
-        && !costModel.reducesLocally(
-            estimator.estimateNode(expand),
-            Lists.filter(preferredKeys, expand.outputs()::contains))) {
-      return (exchanges.isGroupedBy(input, sharedKeys)
-              ? input
-              : exchanges.shuffleAndMerge(input, sharedKeys))
-          .append(expand);
-    }
-    if (expand.input() instanceof Aggregate partial
-        && partial.step().producesState()
-        && !exchanges.fitsSingleTask(partial)
-        && !exchanges.isGroupedBy(input, partial.keys())) {
-      Estimate estimate = estimator.estimateNode(partial);
-      if (estimate.getGroupCount(partial.keys()) < estimate.rowCount() / 2) {
-        input = exchanges.shuffleAndMerge(input, partial.keys());
-      }
-    }
-    return input.append(expand);
+    return new ExpandPlanner(exchanges, estimator, costModel, sharesPartitioning)
+        .distributeInput(expand, planNode(expand.input(), sharedKeys), sharedKeys, preferredKeys)
+        .append(expand);
   }
 
   private Fragment planWindow(Window window, List<Column> preferredKeys) {

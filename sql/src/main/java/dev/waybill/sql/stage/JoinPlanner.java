@@ -18,6 +18,12 @@ final class JoinPlanner {
   /** The most that writing a join's build side may cost, relative to shuffling its probe side. */
   private static final double MAX_MATERIALIZATION_COST_RATIO = 0.35;
 
+  /** Slots hardly wait for a smaller broadcast, which also tolerates an ineffective filter. */
+  private static final double MIN_SLOW_BUILD_ROW_COUNT = 250_000;
+
+  /** Limits the loss if a runtime filter removes fewer rows than estimated. */
+  private static final double MIN_PASS_FRACTION = 0.2;
+
   private final Exchanges exchanges;
   private final Estimator estimator;
   private final CostModel costModel;
@@ -32,12 +38,7 @@ final class JoinPlanner {
    * {@code shuffleKeyIndexes} selects the keys to partition by if neither input is partitioned yet.
    */
   Fragment planJoin(Join join, Fragment left, Fragment right, List<Integer> shuffleKeyIndexes) {
-    CostModel.JoinStrategy strategy =
-        costModel.chooseJoinStrategy(
-            join.type(),
-            !join.keys().isEmpty(),
-            describeInput(join.left(), left, Joins.getLeftKeys(join)),
-            describeInput(join.right(), right, Joins.getRightKeys(join)));
+    CostModel.JoinStrategy strategy = chooseStrategy(join, left, right);
     boolean swapsInputs = strategy.swapsInputs() && !mustProbeLeft(join);
     Join oriented = swapsInputs ? Joins.swapInputs(join) : join;
     Fragment probe = swapsInputs ? right : left;
@@ -50,6 +51,49 @@ final class JoinPlanner {
     return join.keys().isEmpty()
         ? planSingleTaskJoin(oriented, probe, build)
         : planShuffleJoin(oriented, probe, build, shuffleKeyIndexes);
+  }
+
+  /** A broadcast must also beat shuffling the probe rows that a runtime filter will leave. */
+  private CostModel.JoinStrategy chooseStrategy(Join join, Fragment left, Fragment right) {
+    boolean hasKeys = !join.keys().isEmpty();
+    CostModel.JoinInput leftInput = describeInput(join.left(), left, Joins.getLeftKeys(join));
+    CostModel.JoinInput rightInput = describeInput(join.right(), right, Joins.getRightKeys(join));
+    CostModel.JoinStrategy strategy =
+        costModel.chooseJoinStrategy(join.type(), hasKeys, leftInput, rightInput);
+    boolean swaps = strategy.swapsInputs();
+    CostModel.JoinInput build = swaps ? leftInput : rightInput;
+    if (!strategy.isBroadcast()
+        || !(swaps ? right : left).hasScan()
+        || build.rowCount() < MIN_SLOW_BUILD_ROW_COUNT) {
+      return strategy;
+    }
+    CostModel.JoinInput probe = swaps ? rightInput : leftInput;
+    var filtered =
+        new CostModel.JoinInput(
+            probe.rowCount() * estimatePassFraction(swaps ? Joins.swapInputs(join) : join),
+            probe.rowWidth(),
+            probe.isPartitioned());
+    CostModel.JoinStrategy revised =
+        costModel.chooseJoinStrategy(
+            join.type(), hasKeys, swaps ? build : filtered, swaps ? filtered : build);
+    return revised.isBroadcast()
+        ? strategy
+        : new CostModel.JoinStrategy(false, swaps, revised.cost());
+  }
+
+  /** Returns the fraction of the left rows of {@code join} that its best runtime filter accepts. */
+  private double estimatePassFraction(Join join) {
+    Estimate left = estimator.estimateNode(join.left());
+    Estimate right = estimator.estimateNode(join.right());
+    return join.keys().stream()
+        .filter(key -> !key.isNullSafe() && Joins.dropsUnmatchedLeft(join.type()))
+        .mapToDouble(key ->
+            JoinEstimator.estimateCoverage(
+                left.getColumn(key.left()), right.getColumn(key.right())))
+        .map(coverage -> Math.max(coverage, MIN_PASS_FRACTION))
+        .filter(coverage -> coverage <= RuntimeFilterPlanner.MAX_PASS_FRACTION)
+        .min()
+        .orElse(1);
   }
 
   /** The scheduler can split a frequent key of a preserved input only if that input is probed. */

@@ -40,7 +40,7 @@ import java.util.function.Supplier;
  * aggregate or a window of the other side would process. No worker then needs all keys.
  */
 final class RuntimeFilterPlanner {
-  private static final double MAX_PASS_FRACTION = 0.6;
+  static final double MAX_PASS_FRACTION = 0.6;
 
   /** A filter per slice reads its source twice, and saves no shuffle. */
   private static final double MAX_SLICE_PASS_FRACTION = 0.4;

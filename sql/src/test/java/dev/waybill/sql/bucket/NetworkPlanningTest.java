@@ -26,8 +26,8 @@ class NetworkPlanningTest {
   private static final ClusterShape FOUR_HOSTS = new ClusterShape(4, 16, 2L << 30, 1L << 40, 4);
 
   @Test
-  void aggregatesBeforeTheShuffleOfAJoinOnlyOnSeveralHosts() {
-    String sql = "SELECT clerk, sum(amount) FROM sales JOIN orders USING (order_id) GROUP BY clerk";
+  void computesWideStatesBeforeTheShuffleOfAJoinOnlyOnSeveralHosts() {
+    String sql = "SELECT clerk, avg(amount) FROM sales JOIN orders USING (order_id) GROUP BY clerk";
 
     assertThat(
             TestPlanner.getScanStage(TestPlanner.planQuery(sql), "sales")

@@ -72,11 +72,12 @@ final class RleDecoder {
   /**
    * Consumes {@code valueCount} values and stores those at the sorted {@code indexes[0, count)}.
    */
-  void gatherValues(
-      int valueCount, int[] indexes, int count, int[] target, int targetOffset) {
+  void gatherValues(int valueCount, int[] indexes, int count, int[] target, int targetOffset) {
     int selectionIndex = 0;
     for (int start = 0; start < valueCount; ) {
-      if (remainingInRun == 0 && !isPackedRun && count * MAX_VALUES_PER_SELECTED_VALUE >= valueCount) {
+      if (remainingInRun == 0
+          && !isPackedRun
+          && count * MAX_VALUES_PER_SELECTED_VALUE >= valueCount) {
         if (scratch.length < valueCount) {
           scratch = new int[Batch.getScratchLength(valueCount)];
         }
@@ -145,8 +146,8 @@ final class RleDecoder {
   }
 
   /**
-   * Stores the next runs in {@code target} from {@code start}, while they are valid repetitions with
-   * a header of one byte that end before {@code end}. Returns the index after them, and may
+   * Stores the next runs in {@code target} from {@code start}, while they are valid repetitions
+   * with a header of one byte that end before {@code end}. Returns the index after them, and may
    * overwrite the elements up to {@code end}. Requires that the current run is consumed.
    */
   private int readRepeatedRuns(int[] target, int start, int end) {

@@ -116,8 +116,7 @@ final class StringDecoder extends ValueDecoder {
   }
 
   @Override
-  void scatterValues(
-      int valueCount, int rowCount, int targetOffset, boolean[] nulls) {
+  void scatterValues(int valueCount, int rowCount, int targetOffset, boolean[] nulls) {
     if (dictionaryIds != null) {
       // A NULL row takes the id of a preceding value, which is valid.
       int source = targetOffset + valueCount - 1;

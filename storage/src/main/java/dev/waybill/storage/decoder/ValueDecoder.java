@@ -65,8 +65,7 @@ abstract sealed class ValueDecoder permits FixedWidthDecoder, StringDecoder {
    * Moves the {@code valueCount} values that {@link #readValues} just stored from {@code
    * targetOffset} to those of the next {@code rowCount} rows that {@code nulls} does not mark.
    */
-  abstract void scatterValues(
-      int valueCount, int rowCount, int targetOffset, boolean[] nulls);
+  abstract void scatterValues(int valueCount, int rowCount, int targetOffset, boolean[] nulls);
 
   /** Makes {@code count} NULL rows from {@code targetOffset} safe to read. */
   abstract void fillNullRows(int count, int targetOffset);

@@ -85,7 +85,8 @@ class RleDecoderTest {
         output.write(3);
         writeBits(bits, bitWidth, output);
         for (int index = 0; index < Byte.SIZE; index++) {
-          values.add((int) (bits.shiftRight(index * bitWidth).longValue() & ((1L << bitWidth) - 1)));
+          values.add(
+              (int) (bits.shiftRight(index * bitWidth).longValue() & ((1L << bitWidth) - 1)));
         }
         continue;
       }

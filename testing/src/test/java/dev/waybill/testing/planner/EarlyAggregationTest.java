@@ -66,6 +66,17 @@ class EarlyAggregationTest {
   @ParameterizedTest
   @ValueSource(
       strings = {
+        "SELECT DISTINCT repeat(shop::VARCHAR, 9) a, repeat(p.parcel_id::VARCHAR, 9) b, delay FROM scans s JOIN parcels p USING (parcel_id)",
+        "SELECT parcel_id, delay, site, sum(delay), avg(gauge) FROM scans GROUP BY ROLLUP (parcel_id, delay, site, gauge::INT, gauge::INT % 7) HAVING count(*) > 2",
+        "SELECT parcel_id, delay, stddev_pop(site), corr(site, gauge) FILTER (site > 9) FROM scans GROUP BY ALL HAVING count(*) > 1"
+      })
+  void aggregatesNearlyUniqueKeys(String sql) throws IOException {
+    fixture.assertPlansEqualReference(sql, 1, SHUFFLED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
         "SELECT site, median(delay), quantile_cont(delay, 0.99), count(*) FROM scans GROUP BY 1",
         "SELECT site, quantile_disc(delay, 0.3) FILTER (gauge > 9), median(gauge), avg(gauge) FROM scans GROUP BY 1"
       })
