@@ -94,6 +94,21 @@ at least 12 loads of nine columns, on a busy machine where equal runs differ by 
 
 [Entries in the store](stored-buckets.md) have since made a lost worker a download.
 
+## Waves under a new leader
+
+Waves were first not logged, so a failover repeated up to 16 scans that the shared stage before them had continued. The test of that stage
+required exactly the lost outputs to be recomputed, and its successor had been weakened to accept a whole wave.
+
+| Design | Decision |
+|---|---|
+| Derive the scan's stage id from its content, and adopt what the workers hold | Not built. A loss changes the owners and so the scan's partitions, and only the log knows the accepted attempts |
+| Log a wave as a query | Not built. Every reader of unfinished queries, from the repair to the crash counts, would have to skip it |
+| **Three records of its own, around the `SealRecord` of its scan** | Built, as log format 8. The plan is logged with the first checkpoint, so copies and downloads log nothing |
+
+In `SharedWaveTest`, a leader and one of four workers crash after the scan of 16 files. The queries now scan 20 files instead of 32.
+The gain was not measured on real hosts. A resumed wave runs while any query reads one of its groups, because the new leader knows the lost
+buckets only after all workers have attached.
+
 ## Open
 
 - `EXPLAIN ANALYZE` omits the waves.

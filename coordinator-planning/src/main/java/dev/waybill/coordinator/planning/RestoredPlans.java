@@ -6,6 +6,7 @@ import dev.waybill.common.id.QueryId;
 import dev.waybill.common.setting.QuerySettings;
 import dev.waybill.coordinator.record.PlanRecord;
 import dev.waybill.coordinator.record.Submission;
+import dev.waybill.coordinator.record.WaveRecord;
 import dev.waybill.coordinator.state.DurableState;
 import java.time.Duration;
 import java.util.HashMap;
@@ -18,6 +19,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -42,7 +44,20 @@ public final class RestoredPlans {
         .forEach((digest, content) ->
             tablesByDigest.put(
                 digest, Suppliers.memoize(() -> planner.restoreInput(content, digest))));
+    Function<String, InputTable> tableOfDigest =
+        digest -> Objects.requireNonNull(tablesByDigest.get(digest)).get();
     Map<String, Future<ExecutablePlan>> pendingPlans = new HashMap<>();
+    for (WaveRecord wave : state.getWaves().listWaves()) {
+      if (wave.getPlan().getBuildId().equals(buildId)) {
+        pendingPlans.put(
+            wave.getPlan().getQueryId(),
+            CompletableFuture.supplyAsync(
+                () ->
+                    ExecutablePlan.restore(
+                        wave.getPlan(), tableOfDigest, new QuerySettings(wave.getSettingsMap())),
+                executor));
+      }
+    }
     for (DurableState.LoggedQuery query : state.getUnfinishedQueries()) {
       PlanRecord record = query.plan();
       if (record != null
@@ -54,7 +69,7 @@ public final class RestoredPlans {
                 () ->
                     ExecutablePlan.restore(
                         record.hasWrite() ? planner.getCommitter().adoptPlan(record) : record,
-                        digest -> Objects.requireNonNull(tablesByDigest.get(digest)).get(),
+                        tableOfDigest,
                         new QuerySettings(query.submission().getSettingsMap())),
                 executor));
       }
@@ -68,6 +83,11 @@ public final class RestoredPlans {
   /** Returns and releases the plan of {@code submission}, or empty if it must be planned again. */
   public Optional<ExecutablePlan> takePlan(Submission submission) {
     return Optional.ofNullable(plansByQueryId.remove(submission.getQueryId()));
+  }
+
+  /** Returns and releases the plan of {@code wave}, or empty if it cannot continue. */
+  public Optional<ExecutablePlan> takePlan(WaveRecord wave) {
+    return Optional.ofNullable(plansByQueryId.remove(wave.getPlan().getQueryId()));
   }
 
   private void awaitPlan(String queryId, Future<ExecutablePlan> plan, long deadlineNanos) {

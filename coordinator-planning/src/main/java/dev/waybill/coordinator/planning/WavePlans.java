@@ -13,6 +13,7 @@ import dev.waybill.plan.stage.QueryPlan;
 import dev.waybill.plan.stage.StageOutput;
 import dev.waybill.sql.bucket.FileGroups;
 import dev.waybill.sql.bucket.FillStages;
+import dev.waybill.storage.table.FileList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -71,6 +72,23 @@ public final class WavePlans {
         new QuerySettings(
             Map.of(QuerySettings.REUSE_STORE_BUCKETS.key(), Boolean.toString(isStored))),
         1);
+  }
+
+  /** Returns the buckets and groups that the fill plan {@code plan} caches. */
+  public static StageOutput.Cache getTarget(ExecutablePlan plan) {
+    var output = (StageOutput.Cache) plan.stages().getLast().stage().output();
+    return new StageOutput.Cache(
+        output.layout(),
+        output.groups().stream().map(FileGroup::withoutSource).toList(),
+        output.ranges());
+  }
+
+  /** Estimates the size of the shuffle that builds {@code target} from {@code table}. */
+  public static double estimateShuffleBytes(StageOutput.Cache target, InputTable table) {
+    FileList files = table.snapshot().files();
+    return target.estimateRowCount()
+        * (double) files.getSizeBytes()
+        / (double) Math.max(1, files.getRowCount());
   }
 
   /** Passes the {@code sketches} of the first stage of a fill plan to the table's statistics. */

@@ -74,8 +74,8 @@ public final class Scheduler implements ConnectionListener {
   final TaskLauncher launcher;
   final StageScheduler stages;
   final QueryManager queries;
+  final SchedulerContext context;
 
-  private final SchedulerContext context;
   private final WorkerPool pool = new WorkerPool();
 
   private final ShortQueryDispatcher shortQueries;
@@ -145,6 +145,7 @@ public final class Scheduler implements ConnectionListener {
     audit = new AuditRecorder(context);
     profiler = new RunProfiler(context, workers, new QueryWaits(queries, stages));
     launcher.workListener = profiler;
+    stages.fills.resumeWaves(plans);
     queries.restoreQueries(plans);
   }
 

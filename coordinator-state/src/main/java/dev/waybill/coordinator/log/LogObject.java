@@ -18,7 +18,7 @@ import java.util.zip.CRC32C;
  * @param skippedCount the number of indexes directly before this entry that are not part of the log
  */
 record LogObject(long epoch, int skippedCount, long index, List<byte[]> records) {
-  private static final int FORMAT_VERSION = 7;
+  private static final int FORMAT_VERSION = 8;
 
   /** The greatest entry in this order is the end of the log. */
   static final Comparator<LogObject> WRITE_ORDER =

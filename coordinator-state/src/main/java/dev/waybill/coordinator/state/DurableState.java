@@ -64,6 +64,7 @@ public final class DurableState {
   private final Map<QueryId, CommitAttempt> commitAttempts = new LinkedHashMap<>();
   private final LoggedRuns runs = new LoggedRuns();
   private final LoggedBuckets buckets = new LoggedBuckets();
+  private final LoggedWaves waves = new LoggedWaves();
   private final AccessPolicy accessPolicy;
   private final AuditLog auditLog;
   private final Queue<ClusterEventRecord> clusterEvents =
@@ -172,6 +173,12 @@ public final class DurableState {
         // A leader derives the owners from the holders.
       }
       case CACHED_BUCKETS -> buckets.applyCachedBuckets(record.getCachedBuckets());
+      case WAVE_ADDED -> waves.addWave(record.getWaveAdded());
+      case WAVE_SCAN_SEALED -> waves.applyScan(record.getWaveScanSealed());
+      case ENDED_WAVE_ID -> {
+        waves.removeWave(record.getEndedWaveId());
+        removeUnusedSnapshots();
+      }
       case COMMIT_ATTEMPTED -> applyAttempt(record.getCommitAttempted());
       case CANCELED_SUBMISSION_ID -> runs.markCanceled(record.getCanceledSubmissionId());
       case USER_CHANGED -> accessPolicy.putUser(record.getUserChanged());
@@ -228,6 +235,7 @@ public final class DurableState {
             LogRecord.newBuilder()
                 .setInputSnapshot(
                     InputSnapshot.newBuilder().setDigest(digest).setContent(content))));
+    waves.addRecords(snapshot);
     for (LoggedQuery query : unfinishedQueries.values()) {
       snapshot.addRecords(LogRecord.newBuilder().setQuerySubmitted(query.submission()));
       if (query.plan() != null) {
@@ -283,7 +291,7 @@ public final class DurableState {
     return Collections.unmodifiableMap(finishedQueries);
   }
 
-  /** Returns the encoded table snapshots of unfinished queries, by digest. */
+  /** Returns the encoded table snapshots of unfinished queries and waves, by digest. */
   public Map<String, ByteString> getInputSnapshots() {
     return Collections.unmodifiableMap(inputSnapshots);
   }
@@ -339,6 +347,10 @@ public final class DurableState {
 
   public LoggedBuckets getBuckets() {
     return buckets;
+  }
+
+  public LoggedWaves getWaves() {
+    return waves;
   }
 
   public LoggedRuns getLoggedRuns() {
@@ -402,7 +414,15 @@ public final class DurableState {
     }
     auditLog.addQuery(summary);
     runs.applySummary(finishedQuery.submission(), summary, catalog);
+    removeUnusedSnapshots();
+  }
+
+  private void removeUnusedSnapshots() {
     Set<String> referencedDigests = new HashSet<>();
+    waves
+        .listWaves()
+        .forEach(
+            wave -> referencedDigests.addAll(wave.getPlan().getInputDigestsByTableMap().values()));
     for (LoggedQuery query : unfinishedQueries.values()) {
       if (query.plan() != null) {
         referencedDigests.addAll(query.plan().getInputDigestsByTableMap().values());

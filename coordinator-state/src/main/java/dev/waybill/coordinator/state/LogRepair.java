@@ -41,6 +41,7 @@ public final class LogRepair {
           LogRecord.BodyCase.INPUT_SNAPSHOT,
           LogRecord.BodyCase.QUERY_PLANNED,
           LogRecord.BodyCase.STAGE_SEALED,
+          LogRecord.BodyCase.WAVE_ADDED,
           LogRecord.BodyCase.RUN_SUBMITTED,
           LogRecord.BodyCase.RUN_TABLE_RESOLVED,
           LogRecord.BodyCase.STATEMENT_FINISHED,

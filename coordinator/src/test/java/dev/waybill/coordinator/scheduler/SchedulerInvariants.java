@@ -34,6 +34,12 @@ public final class SchedulerInvariants {
     return scheduler.stages.getStages().stream().map(stage -> stage.id).toList();
   }
 
+  public static List<String> listLoggedWaveIds(Scheduler scheduler) {
+    return scheduler.context.state.getWaves().listWaves().stream()
+        .map(wave -> wave.getPlan().getQueryId())
+        .toList();
+  }
+
   /** Returns the stage's attempt count. */
   private static int verifyStage(StageExecution stage, WorkerRegistry workers) {
     int attemptCount = 0;

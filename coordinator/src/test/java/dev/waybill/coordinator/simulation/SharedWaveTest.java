@@ -128,7 +128,6 @@ class SharedWaveTest {
     cluster.awaitCleanup();
   }
 
-  /** A wave is not logged, so a new leader repeats an unfinished one. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void recomputesTheLostOutputsOfAWaveOnceAfterItsFirstQueryHasEnded(boolean crashesLeader) {
@@ -140,9 +139,57 @@ class SharedWaveTest {
     crashAndAwaitOtherQueries(crashesLeader);
 
     assertThat(lostOutputCount).isEqualTo(FILE_COUNT / WORKER_COUNT);
-    assertThat(cluster.countScannedFiles())
-        .isEqualTo(FILE_COUNT + (crashesLeader ? FILE_COUNT : lostOutputCount));
+    assertThat(cluster.countScannedFiles()).isEqualTo(FILE_COUNT + lostOutputCount);
     assertThat(countTasks(StageOutput.Result.class)).isEqualTo(3 * BUCKET_COUNT);
+  }
+
+  @Test
+  void continuesTheScanOfAWaveFromItsCheckpointUnderTwoNewLeaders() {
+    cluster.taskDurationMillis = task -> hasOutput(task, StageOutput.Buckets.class) ? 20_000 : 100;
+    cluster.reportedTaskMillis = 20_000;
+    submitReaders(2);
+
+    for (int round = 1; round <= 2; round++) {
+      int scannedFileCount = round * WORKER_COUNT;
+      cluster.runUntil(() -> cluster.countScannedFiles() == scannedFileCount);
+      cluster.events.runFor(1000);
+      cluster.restartCoordinator(0);
+    }
+
+    cluster.clients.forEach(cluster::awaitSuccess);
+    assertThat(cluster.countScannedFiles()).isEqualTo(FILE_COUNT);
+    cluster.awaitCleanup();
+  }
+
+  @Test
+  void endsAResumedWaveWithItsLastQuery() {
+    cluster.taskDurationMillis = task -> hasOutput(task, StageOutput.Cache.class) ? 60_000 : 100;
+    submitReaders(1);
+    cluster.runUntil(() -> cluster.getMetric(Metric.TABLE_SERIALIZATIONS) == 1);
+    cluster.events.runFor(1000);
+    cluster.restartCoordinator(0);
+    cluster.runUntil(cluster::isStable);
+
+    cancelFirstQuery();
+
+    cluster.awaitCleanup();
+    assertThat(cluster.completedTasks).hasSize(FILE_COUNT);
+  }
+
+  @Test
+  void repeatsTheWaveOfAnotherBuild() {
+    cluster.taskDurationMillis = task -> hasOutput(task, StageOutput.Cache.class) ? 2000 : 100;
+    submitReaders(1);
+    cluster.runUntil(() -> cluster.getMetric(Metric.TABLE_SERIALIZATIONS) == 1);
+    cluster.events.runFor(1000);
+
+    cluster.buildId = "build-2";
+    cluster.restartCoordinator(0);
+    cluster.getWorkers().forEach(cluster::restartWorker);
+
+    cluster.clients.forEach(cluster::awaitSuccess);
+    assertThat(cluster.countScannedFiles()).isEqualTo(2 * FILE_COUNT);
+    cluster.awaitCleanup();
   }
 
   @ParameterizedTest

@@ -297,6 +297,7 @@ final class SimulatedCluster {
         .filter(worker -> worker.assignedTaskCount() > 0)
         .forEach(leaks::add);
     leaks.addAll(SchedulerInvariants.listStageIds(findLeader().getScheduler()));
+    leaks.addAll(SchedulerInvariants.listLoggedWaveIds(findLeader().getScheduler()));
     return leaks;
   }
 }

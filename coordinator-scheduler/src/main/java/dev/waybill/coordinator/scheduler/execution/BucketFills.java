@@ -10,6 +10,7 @@ import dev.waybill.common.error.WaybillException;
 import dev.waybill.common.setting.QuerySettings.Policy;
 import dev.waybill.coordinator.cluster.Metric;
 import dev.waybill.coordinator.planning.PlannedStage;
+import dev.waybill.coordinator.planning.RestoredPlans;
 import dev.waybill.coordinator.planning.TaskLayout;
 import dev.waybill.coordinator.scheduler.context.SchedulerContext;
 import dev.waybill.coordinator.scheduler.execution.BucketDemands.Demand;
@@ -112,6 +113,10 @@ public final class BucketFills {
     storage = new LayoutStorage(context, placement);
     sweeper = new LayoutSweeper(context);
     demands = new BucketDemands(log, placement);
+  }
+
+  public void resumeWaves(RestoredPlans plans) {
+    waves.addAll(new WaveLog(context).resumeWaves(stages, plans));
   }
 
   /** Advances the waves, and starts further ones if queries, workers or holders have changed. */
@@ -271,6 +276,7 @@ public final class BucketFills {
         .forEach(demands::blockTasks);
     List.copyOf(waves).stream()
         .filter(wave -> wave.source != Source.HOLDERS && listWaitingQueries(wave).isEmpty())
+        .filter(wave -> !wave.isResumedFor(demands.readGroupIds))
         .forEach(this::stopWave);
     failOvercommittedQueries();
     if (placement.hasEligibleCache()) {
@@ -347,6 +353,7 @@ public final class BucketFills {
 
   private void stopWave(Wave wave) {
     waves.remove(wave);
+    new WaveLog(context).logEnd(wave);
     isPlanningDue = true;
     Stream<QueryExecution> readers =
         demands.demands.stream()

@@ -243,13 +243,13 @@ public final class DiskLedger {
       long newHeadroomBytes = Math.max(headroomBytes, demand.nextStageBytes());
       // A fill bounds its own shuffles, and other queries wait for it.
       if (demand.remainingBytes() == 0
-          || !demand.query().isLogged
+          || demand.query().isWave
           || (mayProceed
               && reservedBytes + demand.remainingBytes() + newHeadroomBytes <= getUsableBytes())
           || tryUseAllowance(demand.getTotalBytes())) {
         selected.add(demand.query());
         reservedBytes += demand.remainingBytes();
-        headroomBytes = demand.query().isLogged ? newHeadroomBytes : headroomBytes;
+        headroomBytes = demand.query().isWave ? headroomBytes : newHeadroomBytes;
         if (!isSmall) {
           large.add(demand.query());
         }
@@ -293,7 +293,7 @@ public final class DiskLedger {
       }
       for (StageExecution stage : demand.runningStages()) {
         long assumedBytes = Math.min(stage.layout.getInputBytes(), maxUnmeasuredBytes);
-        if (DiskDemand.isMeasured(stage) || !query.isLogged) {
+        if (DiskDemand.isMeasured(stage) || query.isWave) {
           reservedStages.add(stage);
         } else if (!reservedStages.contains(stage)
             && (((waitingQueries.isEmpty() || largeQueries.contains(query))
@@ -303,8 +303,8 @@ public final class DiskLedger {
           reservedBytes += assumedBytes;
         }
       }
-      if (!query.isLogged || (!hasFirstQuery && hasPendingShuffleTask(demand))) {
-        hasFirstQuery |= query.isLogged;
+      if (query.isWave || (!hasFirstQuery && hasPendingShuffleTask(demand))) {
+        hasFirstQuery |= !query.isWave;
         unrestrictedStages.addAll(demand.runningStages());
       }
     }

@@ -9,6 +9,7 @@ import dev.waybill.coordinator.planning.InputTable;
 import dev.waybill.coordinator.planning.PlannedStage;
 import dev.waybill.coordinator.record.InputSnapshot;
 import dev.waybill.coordinator.record.LogRecord;
+import dev.waybill.coordinator.record.PlanRecord;
 import dev.waybill.coordinator.record.SavedResult;
 import dev.waybill.coordinator.record.SealRecord;
 import dev.waybill.coordinator.record.StageSummary;
@@ -22,6 +23,7 @@ import dev.waybill.coordinator.scheduler.worker.WorkerRegistry;
 import dev.waybill.coordinator.state.QueryRecords;
 import dev.waybill.plan.node.BucketSource;
 import dev.waybill.plan.node.PlanStageId;
+import dev.waybill.plan.stage.StageOutput;
 import dev.waybill.plan.stage.StageStatistics;
 import dev.waybill.sql.cost.ClusterShape;
 import java.util.ArrayList;
@@ -73,8 +75,8 @@ public final class QueryExecution implements ConsumingQuery {
 
   final QueryId queryId;
 
-  /** False for a {@link Wave}, which no later leader resumes. */
-  boolean isLogged = true;
+  /** Whether this is the execution of a {@link Wave} instead of a query. */
+  boolean isWave;
 
   boolean isAwaitingBuckets;
 
@@ -117,6 +119,11 @@ public final class QueryExecution implements ConsumingQuery {
 
   /** Appends the plan and its input snapshots, which must precede the seal records. */
   void logPlan() {
+    context.appendRecord(LogRecord.newBuilder().setQueryPlanned(logInputs()));
+  }
+
+  /** Appends the input snapshots that the log lacks, and returns the plan that refers to them. */
+  PlanRecord.Builder logInputs() {
     for (InputTable table : plan.tables().values()) {
       if (!context.state.getInputSnapshots().containsKey(table.digest())) {
         context.appendRecord(
@@ -127,12 +134,9 @@ public final class QueryExecution implements ConsumingQuery {
                         .setContent(table.content())));
       }
     }
-    context.appendRecord(
-        LogRecord.newBuilder()
-            .setQueryPlanned(
-                plan.record().toBuilder()
-                    .setQueryId(queryId.value())
-                    .setBuildId(context.environment.buildId())));
+    return plan.record().toBuilder()
+        .setQueryId(queryId.value())
+        .setBuildId(context.environment.buildId());
   }
 
   /** Continues from the stages that an earlier leader logged. The others restart under new ids. */
@@ -321,15 +325,17 @@ public final class QueryExecution implements ConsumingQuery {
 
   @Override
   public void logStage(StageConsumer consumer) {
-    if (!isLogged) {
-      return;
+    if (!isWave) {
+      context.appendRecord(LogRecord.newBuilder().setStageSealed(createSealRecord(consumer)));
+    } else if (consumer.plan.stage().output() instanceof StageOutput.Buckets) {
+      new WaveLog(context).logScan(this, createSealRecord(consumer));
     }
-    context.appendRecord(
-        LogRecord.newBuilder()
-            .setStageSealed(
-                StageRecords.createRecord(consumer.stage)
-                    .setQueryId(queryId.value())
-                    .setSummary(consumer.createSummary(context.getWallClockMillis()))));
+  }
+
+  private SealRecord.Builder createSealRecord(StageConsumer consumer) {
+    return StageRecords.createRecord(consumer.stage)
+        .setQueryId(queryId.value())
+        .setSummary(consumer.createSummary(context.getWallClockMillis()));
   }
 
   private boolean isAwaitingRevision() {

@@ -60,10 +60,17 @@ public final class StageScheduler {
   }
 
   /** Like {@link #startQuery}, for the scheduler's own work. */
-  QueryExecution startUnloggedQuery(ExecutablePlan plan) {
-    String id = IdDigests.deriveId(List.of("unlogged", context.allocateStageId().toString()));
-    QueryExecution query = addQuery(new QueryId(id), plan);
-    query.isLogged = false;
+  QueryExecution startWave(ExecutablePlan plan) {
+    String id = IdDigests.deriveId(List.of("wave", context.allocateStageId().toString()));
+    return resumeWave(new QueryId(id), plan, Map.of());
+  }
+
+  /** Like {@link #resumeQuery}, for the scheduler's own work. */
+  QueryExecution resumeWave(
+      QueryId waveId, ExecutablePlan plan, Map<Integer, SealRecord> sealRecords) {
+    QueryExecution query = resumeQuery(waveId, plan, sealRecords);
+    query.isWave = true;
+    query.hasDependents = true;
     disks.requestLayoutRefresh();
     return query;
   }

@@ -1,14 +1,17 @@
 package dev.waybill.coordinator.scheduler.execution;
 
 import dev.waybill.common.error.WaybillException;
+import dev.waybill.common.id.QueryId;
 import dev.waybill.coordinator.planning.ExecutablePlan;
 import dev.waybill.coordinator.planning.TaskLayout;
 import dev.waybill.coordinator.planning.WavePlans;
+import dev.waybill.coordinator.record.WaveRecord;
 import dev.waybill.coordinator.scheduler.context.SchedulerContext;
 import dev.waybill.coordinator.scheduler.stage.StageExecution;
 import dev.waybill.coordinator.scheduler.worker.WorkerRegistry;
 import dev.waybill.coordinator.scheduler.worker.WorkerState;
 import dev.waybill.metadata.LocationTable;
+import dev.waybill.plan.bucket.BucketLayout;
 import dev.waybill.plan.bucket.PlacedRange;
 import dev.waybill.plan.stage.StageOutput;
 import java.util.ArrayList;
@@ -22,8 +25,8 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One execution that caches some buckets of some file groups. It is not logged: a new leader finds
- * the same buckets missing, and its tasks skip the entries that exist.
+ * One execution that caches some buckets of some file groups. A new leader resumes a scan from the
+ * {@link WaveLog}. It starts a copy again, whose tasks skip the entries that exist.
  */
 final class Wave {
   /** Where the entries come from. */
@@ -38,7 +41,7 @@ final class Wave {
   /** The buckets, and the workers that are to hold them. */
   final StageOutput.Cache target;
 
-  /** The query that reports the work. Null for a wave that copies buckets from their holders. */
+  /** The query that reports the work. Null for a resumed wave, and one that copies from holders. */
   final @Nullable QueryExecution requester;
 
   /** An estimate of the size of the wave's shuffle. */
@@ -47,6 +50,7 @@ final class Wave {
   private @Nullable QueryExecution execution;
   private @Nullable WaybillException planningFailure;
   private boolean isStopped;
+  private boolean isResumed;
 
   /** The ids of all groups of the scanned snapshot. */
   private Set<String> snapshotGroupIds = Set.of();
@@ -62,6 +66,31 @@ final class Wave {
     this.shuffleBytes = shuffleBytes;
   }
 
+  /** Continues the scan that an earlier leader logged in {@code record}. */
+  static Wave resume(StageScheduler stages, WaveRecord record, ExecutablePlan plan) {
+    StageOutput.Cache target = WavePlans.getTarget(plan);
+    double shuffleBytes =
+        WavePlans.estimateShuffleBytes(target, plan.tables().values().iterator().next());
+    var wave = new Wave(Source.TABLE, target, null, shuffleBytes);
+    wave.isResumed = true;
+    wave.snapshotGroupIds = WavePlans.collectGroupIds(plan, target.layout());
+    wave.execution =
+        stages.resumeWave(
+            new QueryId(record.getPlan().getQueryId()),
+            plan,
+            Map.of(record.getScan().getSummary().getPlanStageId(), record.getScan()));
+    return wave;
+  }
+
+  /**
+   * Returns whether an earlier leader started this wave for one of {@code readGroupIds}. Until all
+   * workers have attached, a new leader cannot tell which queries wait for it.
+   */
+  boolean isResumedFor(Map<BucketLayout, Set<String>> readGroupIds) {
+    Set<String> groupIds = readGroupIds.getOrDefault(target.layout(), Set.of());
+    return isResumed && target.groups().stream().anyMatch(group -> groupIds.contains(group.id()));
+  }
+
   void start(SchedulerContext context, StageScheduler stages, Supplier<ExecutablePlan> planner) {
     context.runInBackground(
         context.environment.plannerPool(),
@@ -72,8 +101,7 @@ final class Wave {
         planned -> {
           if (!isStopped) {
             snapshotGroupIds = planned.getValue();
-            execution = stages.startUnloggedQuery(planned.getKey());
-            execution.hasDependents = true;
+            execution = stages.startWave(planned.getKey());
           }
         },
         error -> planningFailure = error);

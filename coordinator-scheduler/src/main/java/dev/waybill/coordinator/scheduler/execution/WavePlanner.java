@@ -13,7 +13,6 @@ import dev.waybill.plan.bucket.PlacedRange;
 import dev.waybill.plan.stage.StageOutput;
 import dev.waybill.sql.cost.ClusterShape;
 import dev.waybill.sql.rewrite.Lists;
-import dev.waybill.storage.table.FileList;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
@@ -182,11 +181,7 @@ final class WavePlanner {
       startCopy(source, target, demand.query());
       return true;
     }
-    FileList files = demand.getTable().snapshot().files();
-    double shuffleBytes =
-        target.estimateRowCount()
-            * (double) files.getSizeBytes()
-            / (double) Math.max(1, files.getRowCount());
+    double shuffleBytes = WavePlans.estimateShuffleBytes(target, demand.getTable());
     List<Wave> scans = listWaves(source);
     if (!scans.isEmpty()
         && scans.stream().mapToDouble(wave -> wave.shuffleBytes).sum() + shuffleBytes
