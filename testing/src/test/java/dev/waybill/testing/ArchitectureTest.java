@@ -68,6 +68,19 @@ class ArchitectureTest {
   }
 
   @Test
+  void readsFieldsOfOldFormatsOnlyInTheMigrationPackage() {
+    Set<String> accessors = Set.of("getFingerprint", "getTypeKind", "getPrecision", "getScale");
+
+    assertThat(
+            findAccessingClasses(target ->
+                target.getOwner().getPackageName().equals("dev.waybill.coordinator.record")
+                    && accessors.contains(target.getName())))
+        .filteredOn(name -> !name.contains(".coordinator.record."))
+        .isNotEmpty()
+        .allSatisfy(name -> assertThat(name).contains(".coordinator.migration."));
+  }
+
+  @Test
   void usesDuckDbOnlyAsTheReference() {
     noClasses()
         .that()

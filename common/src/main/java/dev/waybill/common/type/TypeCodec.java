@@ -1,7 +1,5 @@
 package dev.waybill.common.type;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.error.WaybillException;
 import dev.waybill.common.io.ByteOutput;
@@ -13,16 +11,14 @@ import java.util.Map;
 /**
  * The serialized form of a {@link Type}, in plans, table snapshots and the log.
  *
- * <p>The first byte identifies the format version, so a container needs no new version when this
- * format changes. Version 2 is one tag byte for the kind, and then the parameters. Version 1 is the
- * kind's name, prefixed by its length, and then the precision and the scale; every such length is
- * less than the first tag of version 2.
+ * <p>A type is one tag byte for the kind, and then the parameters. A new kind gets a new tag, so a
+ * container needs no new version.
  */
 public final class TypeCodec {
   /** The maximum number of nested types that enclose a type. Bounds the recursion. */
   public static final int MAX_NESTING_DEPTH = 100;
 
-  private static final int FIRST_VERSION_2_TAG = 32;
+  private static final int FIRST_TAG = 32;
 
   /** The tags of the types that have no kind of their own. */
   private static final Map<Type, Integer> TAGS_BY_VARIANT =
@@ -85,8 +81,7 @@ public final class TypeCodec {
     output.writeByte(
         type instanceof IntervalType
             ? INTERVAL_FIELDS_TAG
-            : TAGS_BY_VARIANT.getOrDefault(
-                type, FIRST_VERSION_2_TAG + TAGGED_KINDS.indexOf(type.kind())));
+            : TAGS_BY_VARIANT.getOrDefault(type, FIRST_TAG + TAGGED_KINDS.indexOf(type.kind())));
     switch (type) {
       case ScalarType _ -> {}
       case IntervalType(var start, var end) -> {
@@ -113,7 +108,7 @@ public final class TypeCodec {
     }
   }
 
-  /** Reads a type of any format version. Throws UNSUPPORTED_FEATURE for a tag of a newer build. */
+  /** Throws UNSUPPORTED_FEATURE for a tag of a newer build. */
   public static Type readType(ByteReader input) {
     return readType(input, 0);
   }
@@ -121,16 +116,12 @@ public final class TypeCodec {
   private static Type readType(ByteReader input, int depth) {
     checkDepth(depth);
     int tag = input.readUnsignedByte();
-    if (tag < FIRST_VERSION_2_TAG) {
-      String kindName = new String(input.getBuffer(), input.consumeBytes(tag), tag, UTF_8);
-      return decodeVersion1Type(kindName, input.readVarInt(), input.readVarInt());
-    }
     if (tag == INTERVAL_FIELDS_TAG) {
       return new IntervalType(
           IntervalType.Unit.valueOf(input.readString()),
           IntervalType.Unit.valueOf(input.readString()));
     }
-    if (tag >= FIRST_VERSION_2_TAG + TAGGED_KINDS.size()) {
+    if (tag < FIRST_TAG || tag >= FIRST_TAG + TAGGED_KINDS.size()) {
       for (Map.Entry<Type, Integer> variant : TAGS_BY_VARIANT.entrySet()) {
         if (variant.getValue() == tag) {
           return variant.getKey();
@@ -140,7 +131,7 @@ public final class TypeCodec {
           ErrorCode.UNSUPPORTED_FEATURE,
           "A stored type has the unknown tag " + tag + "; it requires a newer version of Waybill");
     }
-    TypeKind kind = TAGGED_KINDS.get(tag - FIRST_VERSION_2_TAG);
+    TypeKind kind = TAGGED_KINDS.get(tag - FIRST_TAG);
     return switch (kind) {
       case BOOLEAN,
           TINYINT,
@@ -174,12 +165,6 @@ public final class TypeCodec {
       }
       case MAP -> new MapType(readType(input, depth + 1), readType(input, depth + 1));
     };
-  }
-
-  /** Returns the type for the three values of format version 1. */
-  public static Type decodeVersion1Type(String kindName, int precision, int scale) {
-    TypeKind kind = TypeKind.valueOf(kindName);
-    return kind == TypeKind.DECIMAL ? new DecimalType(precision, scale) : Type.of(kind);
   }
 
   private static void checkDepth(int depth) {

@@ -3,6 +3,7 @@ package dev.waybill.common.type;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.waybill.common.error.WaybillException;
 import dev.waybill.common.io.ByteOutput;
 import java.util.HexFormat;
 import java.util.List;
@@ -45,15 +46,6 @@ class TypeCodecTest {
   }
 
   @Test
-  void readsVersion1() {
-    byte[] stored = HexFormat.of().parseHex("07444543494d414c260a");
-
-    assertThat(TypeCodec.decodeType(stored)).isEqualTo(Type.ofDecimal(38, 10));
-    assertThat(TypeCodec.decodeType(HexFormat.of().parseHex("04444154450000")))
-        .isEqualTo(Type.DATE);
-  }
-
-  @Test
   void distinguishesHugeIntFromDecimal() {
     assertThat(TypeCodec.decodeType(TypeCodec.encodeType(Type.HUGEINT)))
         .isEqualTo(Type.HUGEINT)
@@ -90,6 +82,8 @@ class TypeCodecTest {
   void rejectsUnknownTagAndTrailingBytes() {
     assertThatThrownBy(() -> TypeCodec.decodeType(new byte[] {126}))
         .hasMessageContaining("newer version");
+    assertThatThrownBy(() -> TypeCodec.decodeType(new byte[] {4}))
+        .isInstanceOf(WaybillException.class);
     assertThatThrownBy(() -> TypeCodec.decodeType(new byte[] {32, 0}))
         .hasMessageContaining("follow the encoded type BOOLEAN");
   }

@@ -5,6 +5,7 @@ import dev.waybill.common.error.WaybillException;
 import dev.waybill.common.type.TableDefinition;
 import dev.waybill.common.type.Type;
 import dev.waybill.common.type.TypeCodec;
+import dev.waybill.coordinator.migration.Version3Records;
 import dev.waybill.coordinator.record.CatalogEntry;
 import dev.waybill.coordinator.record.SavedResult;
 import dev.waybill.coordinator.state.Catalog;
@@ -117,10 +118,9 @@ final class QueryCatalog implements TableCatalog {
     return loadTarget(name).map(table -> describeTable(table, getEntry(name)));
   }
 
-  /** A table of log format 3 has its zero-padded columns in its entry instead of its metadata. */
   private TableDefinition describeTable(TargetTable table, CatalogEntry entry) {
     TableDefinition definition = TableDefinitions.describeTable(table.metadata());
-    return entry.getComparisonTypesCount() == 0
+    return !Version3Records.hasPaddedColumns(entry)
         ? definition
         : definition.withPaddedColumns(
             NumericTextColumn.findColumns(createSnapshot(table, entry, table.getSnapshotId()))

@@ -3,6 +3,7 @@ package dev.waybill.coordinator.run;
 import dev.waybill.common.id.Principal;
 import dev.waybill.common.id.QueryId;
 import dev.waybill.coordinator.migration.Version1Records;
+import dev.waybill.coordinator.migration.Version3Records;
 import dev.waybill.coordinator.planning.ExecutablePlan;
 import dev.waybill.coordinator.query.PlannedWork;
 import dev.waybill.coordinator.record.CatalogVersion;
@@ -12,7 +13,6 @@ import dev.waybill.coordinator.record.RunStatement;
 import dev.waybill.coordinator.record.StatementOutcome;
 import dev.waybill.coordinator.record.Submission;
 import dev.waybill.coordinator.record.TableWrite;
-import dev.waybill.coordinator.state.LoggedRun;
 import dev.waybill.coordinator.state.QueryRecords;
 import dev.waybill.coordinator.write.TableCommitter;
 import dev.waybill.sql.dependency.DependencyDemand;
@@ -129,7 +129,7 @@ final class ActiveStatement {
     RunRecord runRecord = run.logged.getRecord();
     Submission.Builder builder =
         submission.toBuilder()
-            .setOrderKey(LoggedRun.getOrderKey(runRecord))
+            .setOrderKey(Version3Records.getOrderKey(runRecord))
             .setRerunKey(isInNamedFile() ? rerunKey : 0);
     return record.hasWrite()
         ? builder.setRunOwnerId(getPrincipal().deriveId(clusterId, runRecord.getRunId()))
@@ -142,7 +142,7 @@ final class ActiveStatement {
 
   /** Returns whether {@code committed} was executed before this statement's rerun began. */
   boolean precedesRerun(QuerySummary committed) {
-    return RerunKeys.getOrderKey(committed) < rerunKey;
+    return Version3Records.getOrderKey(committed) < rerunKey;
   }
 
   /** Returns whether this is a committed write of a named file that has yet to execute again. */

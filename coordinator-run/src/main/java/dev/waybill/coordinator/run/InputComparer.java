@@ -3,9 +3,11 @@ package dev.waybill.coordinator.run;
 import com.google.common.collect.Maps;
 import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.error.WaybillException;
-import dev.waybill.common.id.SubmissionId;
+import dev.waybill.coordinator.migration.Version3InputIds;
+import dev.waybill.coordinator.migration.Version3Records;
 import dev.waybill.coordinator.planning.ExecutablePlan;
 import dev.waybill.coordinator.planning.InputContentIds;
+import dev.waybill.coordinator.query.InputIdentity;
 import dev.waybill.coordinator.record.CatalogChange;
 import dev.waybill.coordinator.record.CatalogEntry;
 import dev.waybill.coordinator.record.PlanRecord;
@@ -13,7 +15,6 @@ import dev.waybill.coordinator.record.QuerySummary;
 import dev.waybill.coordinator.record.Submission;
 import dev.waybill.coordinator.run.InputComparison.Difference;
 import dev.waybill.coordinator.state.Catalog;
-import dev.waybill.coordinator.state.InputIdentity;
 import dev.waybill.coordinator.write.MaintenanceSnapshots.Effect;
 import dev.waybill.sql.dependency.DependencySharing;
 import java.util.HashMap;
@@ -293,7 +294,7 @@ final class InputComparer {
 
   private boolean lacksTableId(String name) {
     return statement.record.hasWrite()
-        && committedQueries.getFirst().getSubmission().getRunOwnerId().isEmpty()
+        && Version3Records.lacksOwner(committedQueries.getFirst().getSubmission())
         && committedQueries.getFirst().containsContentIdsByInput(name);
   }
 
@@ -344,8 +345,8 @@ final class InputComparer {
     InputIdentity earlier =
         InputIdentity.parseText(
             committedQueries.getFirst().getContentIdsByInputOrDefault(entry.getName(), ""));
-    // Before format version 4, the id does not name the version whose files were compacted.
-    boolean lacksVersion = earlier.tableId().isEmpty() && !WriteTarget.removesName(statement);
+    boolean lacksVersion =
+        Version3InputIds.lacksTableId(earlier) && !WriteTarget.removesName(statement);
     Effect effect =
         context
             .planner()
@@ -367,27 +368,14 @@ final class InputComparer {
     } else if (effect == Effect.OTHER_COLUMNS && WriteTarget.removesName(statement)) {
       maintenanceEffects.put(entry.getName(), Difference.CLOCK);
     }
-    return earlier.tableId().isEmpty() ? earlier.selectionId() : earlier.tableId();
+    return Version3InputIds.lacksTableId(earlier) ? earlier.selectionId() : earlier.tableId();
   }
 
-  /**
-   * Before format version 4, only the archived run has the id of a whole source table. If that is
-   * {@code tableId}, returns the id by which the latest query knows the input.
-   */
   private String translateTableId(String name, String tableId) {
-    QuerySummary latest = committedQueries.getFirst();
-    InputIdentity earlier = InputIdentity.parseText(latest.getContentIdsByInputOrDefault(name, ""));
-    String submissionId = latest.getSubmission().getSubmissionId();
-    boolean isUnchanged =
-        earlier.tableId().isEmpty()
-            && !submissionId.isEmpty()
-            && context
-                .archive()
-                .readRun(new SubmissionId(submissionId))
-                .map(run -> run.getTables().get(name))
-                .filter(
-                    table -> table.getRefreshCount() == 0 && table.getContentId().equals(tableId))
-                .isPresent();
-    return isUnchanged ? earlier.selectionId() : tableId;
+    return Version3InputIds.translateTableId(
+        committedQueries.getFirst(),
+        name,
+        tableId,
+        id -> context.archive().readRun(id).map(run -> run.getTables().get(name)));
   }
 }

@@ -4,13 +4,13 @@ import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import dev.waybill.common.error.WaybillException;
 import dev.waybill.coordinator.migration.Version1Records;
-import dev.waybill.coordinator.record.CatalogChange;
+import dev.waybill.coordinator.migration.Version3InputIds;
+import dev.waybill.coordinator.query.InputIdentity;
 import dev.waybill.coordinator.record.CatalogVersion;
 import dev.waybill.coordinator.record.PlanRecord;
 import dev.waybill.coordinator.record.QuerySummary;
 import dev.waybill.coordinator.state.Catalog;
 import dev.waybill.coordinator.state.ClockKeys;
-import dev.waybill.coordinator.state.InputIdentity;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -194,27 +194,16 @@ record InputComparison(
         : Difference.UNKNOWN;
   }
 
-  /**
-   * Before format version 4, the id of a join's input omits the files that the bounds of other
-   * tables excluded. For a modification, the change times must therefore confirm the comparison.
-   */
   private static Difference compareFiles(
       QuerySummary committed, String earlierId, String plannedId) {
     InputIdentity earlier = InputIdentity.parseText(earlierId);
     InputIdentity planned = InputIdentity.parseText(plannedId);
     boolean isEquivalent = InputIdentity.areEquivalent(earlierId, plannedId);
-    CatalogChange change = committed.getCatalogChange();
-    if (earlier.tableId().isEmpty() && earlier.selectionId().equals(planned.filteredId())) {
+    if (Version3InputIds.hasSameSelection(earlier, planned)) {
       return Difference.NONE;
-    } else if (earlier.tableId().isEmpty()
-        && !planned.changeMillis().isEmpty()
-        && !change.getBaseQueryId().isEmpty()
-        && !change.getIsBlindOverwrite()) {
-      boolean hasLateFile =
-          Long.parseLong(planned.changeMillis()) > committed.getSubmission().getTimeMillis();
-      if (hasLateFile == isEquivalent) {
-        return Difference.UNKNOWN;
-      }
+    } else if (Version3InputIds.isContradictedByChangeTimes(
+        committed, earlier, planned, isEquivalent)) {
+      return Difference.UNKNOWN;
     }
     return isEquivalent ? Difference.NONE : classifyChange(earlier, planned.tableId());
   }

@@ -1,12 +1,11 @@
 package dev.waybill.coordinator.run;
 
-import dev.waybill.coordinator.record.CatalogChange;
+import dev.waybill.coordinator.migration.Version3Records;
 import dev.waybill.coordinator.record.PlanRecord;
 import dev.waybill.coordinator.record.QuerySummary;
 import dev.waybill.coordinator.record.RepeatedWrite;
 import dev.waybill.coordinator.record.TableState;
 import dev.waybill.coordinator.record.TableWrite;
-import dev.waybill.coordinator.state.LoggedRun;
 import java.util.Comparator;
 import java.util.stream.Stream;
 
@@ -37,7 +36,8 @@ final class RepeatedWrites {
     if (!isUndone
         && committed.getSubmission().hasRepeatedWrite()
         && !previous.getIsTableRecreated()
-        && !replacedOwnVersionInEarlierFormat(statement, target, committed)) {
+        && !(statement.record.getWrite().getKind() == TableWrite.Kind.MODIFY
+            && Version3Records.hasReplacedOwnVersion(committed, target::isQueryOfStatement))) {
       repetition.setFirstSnapshotId(
           previous.hasFirstSnapshotId() ? previous.getFirstSnapshotId() : previous.getSnapshotId());
       repetition.setWriteSeriesId(previous.getWriteSeriesId());
@@ -58,18 +58,8 @@ final class RepeatedWrites {
                     && plan.getWrite().getReadsClock()));
     repetition.setClockKey(
         advancesClock
-            ? LoggedRun.getOrderKey(statement.run.logged.getRecord())
+            ? Version3Records.getOrderKey(statement.run.logged.getRecord())
             : previous.getClockKey());
     return repetition.build();
-  }
-
-  /** Such a CREATE kept no history, but no write can lie between it and its previous execution. */
-  private static boolean replacedOwnVersionInEarlierFormat(
-      ActiveStatement statement, WriteTarget target, QuerySummary committed) {
-    CatalogChange change = committed.getCatalogChange();
-    return committed.getSubmission().getRunOwnerId().isEmpty()
-        && statement.record.getWrite().getKind() == TableWrite.Kind.MODIFY
-        && change.getBaseContentId().isEmpty()
-        && target.isQueryOfStatement(change.getBaseQueryId());
   }
 }

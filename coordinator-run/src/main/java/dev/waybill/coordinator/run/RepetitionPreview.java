@@ -4,6 +4,7 @@ import com.google.common.collect.ImmutableSet;
 import com.google.common.graph.Traverser;
 import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.error.WaybillException;
+import dev.waybill.coordinator.migration.Version3Records;
 import dev.waybill.coordinator.record.CatalogEntry;
 import dev.waybill.coordinator.record.CatalogVersion;
 import dev.waybill.coordinator.record.QuerySummary;
@@ -13,7 +14,6 @@ import dev.waybill.coordinator.record.TableWrite;
 import dev.waybill.coordinator.run.ActiveStatement.Phase;
 import dev.waybill.coordinator.state.Catalog;
 import dev.waybill.coordinator.state.ClockKeys;
-import dev.waybill.coordinator.state.LoggedRun;
 import dev.waybill.coordinator.state.QueryRecords;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -151,7 +151,7 @@ final class RepetitionPreview {
   private void startEvaluation() {
     if (requiresNewRerun) {
       requiresNewRerun = false;
-      assignRerunKey(LoggedRun.getOrderKey(statements.getFirst().run.logged.getRecord()));
+      assignRerunKey(Version3Records.getOrderKey(statements.getFirst().run.logged.getRecord()));
       comparisons.clear();
       unrepeatableWrites.clear();
     }
@@ -322,7 +322,7 @@ final class RepetitionPreview {
         new RepetitionRules(statement, inputs, target, catalog, unrepeatableWrites.get(statement));
     if (!committed.isEmpty()
         && rules.requiresNewRerun(committed.getFirst())
-        && statement.rerunKey != LoggedRun.getOrderKey(statement.run.logged.getRecord())
+        && statement.rerunKey != Version3Records.getOrderKey(statement.run.logged.getRecord())
         && allowsNewRerun()) {
       requiresNewRerun = true;
       return CompletableFuture.completedFuture(null);

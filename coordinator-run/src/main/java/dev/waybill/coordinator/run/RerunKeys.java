@@ -1,8 +1,8 @@
 package dev.waybill.coordinator.run;
 
+import dev.waybill.coordinator.migration.Version3Records;
+import dev.waybill.coordinator.migration.Version5Records;
 import dev.waybill.coordinator.record.QuerySummary;
-import dev.waybill.coordinator.record.Submission;
-import dev.waybill.coordinator.record.TableWrite;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -34,7 +34,7 @@ final class RerunKeys {
     long key =
         commits.stream().mapToLong(commit -> commit.getSubmission().getRerunKey()).max().orElse(0);
     return key == 0 && commits.stream().anyMatch(RerunKeys::mayBelongToRerun)
-        ? commits.stream().mapToLong(RerunKeys::getOrderKey).min().orElseThrow()
+        ? commits.stream().mapToLong(Version3Records::getOrderKey).min().orElseThrow()
         : key;
   }
 
@@ -70,21 +70,8 @@ final class RerunKeys {
                 : !statement.outcome.hasFailure());
   }
 
-  static long getOrderKey(QuerySummary commit) {
-    Submission submission = commit.getSubmission();
-    return submission.getOrderKey() > 0 ? submission.getOrderKey() : submission.getTimeMillis();
-  }
-
-  /**
-   * The rerun of a write of unknown outcome continues its file. A modification before format
-   * version 6 does not show whether the same command committed it.
-   */
+  /** The rerun of a write of unknown outcome continues its file. */
   private static boolean mayBelongToRerun(QuerySummary commit) {
-    TableWrite.Kind kind = commit.getSubmission().getWrite().getKind();
-    boolean isModification =
-        kind == TableWrite.Kind.MODIFY
-            || kind == TableWrite.Kind.MODIFY_IN_PLACE
-            || !commit.getCatalogChange().getBaseQueryId().isEmpty();
-    return commit.getIsCommitUnknown() || (isModification && !commit.getSubmission().hasRerunKey());
+    return commit.getIsCommitUnknown() || Version5Records.isModificationWithoutRerunKey(commit);
   }
 }

@@ -5,6 +5,7 @@ import dev.waybill.common.id.Principal;
 import dev.waybill.common.id.QueryId;
 import dev.waybill.common.id.RunId;
 import dev.waybill.common.id.SubmissionId;
+import dev.waybill.coordinator.migration.Version3Records;
 import dev.waybill.coordinator.query.PlannedWork;
 import dev.waybill.coordinator.query.QueryInfo;
 import dev.waybill.coordinator.query.QueryState;
@@ -146,8 +147,6 @@ final class RunDescriptions {
     if (overview.getSucceededCount() == overview.getStatementCount()) {
       return QueryState.SUCCEEDED;
     }
-    RunRecord run = overview.getRun();
-    boolean isCanceled = run.hasIsCanceled() ? run.getIsCanceled() : overview.getFailedCount() == 0;
-    return isCanceled ? QueryState.CANCELED : QueryState.FAILED;
+    return Version3Records.isCanceled(overview) ? QueryState.CANCELED : QueryState.FAILED;
   }
 }

@@ -7,6 +7,7 @@ import dev.waybill.common.id.RunId;
 import dev.waybill.common.id.SubmissionId;
 import dev.waybill.common.setting.Deadline;
 import dev.waybill.common.setting.QuerySettings;
+import dev.waybill.coordinator.migration.Version3Records;
 import dev.waybill.coordinator.query.PlannedWork;
 import dev.waybill.coordinator.query.QueryInfo;
 import dev.waybill.coordinator.query.RunInfo;
@@ -177,7 +178,7 @@ public final class RunRequests {
                 run -> run.submissionDurable.isDone() && !run.logged.getRecord().getIsSingleQuery())
             .map(run ->
                 new OrderedRun(
-                    LoggedRun.getOrderKey(run.logged.getRecord()),
+                    Version3Records.getOrderKey(run.logged.getRecord()),
                     describeActiveRun(run, OptionalInt.of(run.statements.size()))));
     return Stream.concat(
             activeRuns,
@@ -187,7 +188,7 @@ public final class RunRequests {
 
   private OrderedRun describeOverview(RunOverview overview) {
     return new OrderedRun(
-        LoggedRun.getOrderKey(overview.getRun()),
+        Version3Records.getOrderKey(overview.getRun()),
         RunDescriptions.describeRun(
             overview, Map.of(), context.clock().millis(), List.of(), 0, List.of()));
   }

@@ -1,6 +1,6 @@
 package dev.waybill.coordinator.run;
 
-import static dev.waybill.coordinator.run.RerunKeys.getOrderKey;
+import static dev.waybill.coordinator.migration.Version3Records.getOrderKey;
 
 import dev.waybill.common.id.IdDigests;
 import dev.waybill.common.id.Principal;

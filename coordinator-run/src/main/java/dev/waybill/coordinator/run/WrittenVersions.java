@@ -2,6 +2,7 @@ package dev.waybill.coordinator.run;
 
 import com.google.protobuf.ByteString;
 import dev.waybill.common.id.QueryId;
+import dev.waybill.coordinator.migration.Version3Records;
 import dev.waybill.coordinator.planning.Planner;
 import dev.waybill.coordinator.record.CatalogChange;
 import dev.waybill.coordinator.record.CatalogEntry;
@@ -82,7 +83,7 @@ final class WrittenVersions {
 
   /** The statements of a rerun read the current version of the tables that it writes afterwards. */
   private static boolean precedesRerunOfTable(ActiveStatement statement, QuerySummary write) {
-    long orderKey = RerunKeys.getOrderKey(write);
+    long orderKey = Version3Records.getOrderKey(write);
     return statement.run.getWriters(statement.record.getWrite().getName()).stream()
         .filter(later -> later.index > statement.index && !later.record.getWrite().getKeepsRows())
         .anyMatch(later ->

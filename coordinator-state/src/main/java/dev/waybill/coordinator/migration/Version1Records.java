@@ -2,8 +2,9 @@ package dev.waybill.coordinator.migration;
 
 import dev.waybill.common.error.WaybillException;
 import dev.waybill.common.setting.DialectOptions;
+import dev.waybill.common.type.DecimalType;
 import dev.waybill.common.type.Type;
-import dev.waybill.common.type.TypeCodec;
+import dev.waybill.common.type.TypeKind;
 import dev.waybill.coordinator.record.QuerySummary;
 import dev.waybill.coordinator.record.RunRecord;
 import dev.waybill.coordinator.record.RunStatement;
@@ -49,8 +50,17 @@ public final class Version1Records {
   }
 
   public static Type decodeType(SavedResult.Column column) {
-    return TypeCodec.decodeVersion1Type(
-        column.getTypeKind(), column.getPrecision(), column.getScale());
+    TypeKind kind = TypeKind.valueOf(column.getTypeKind());
+    return kind == TypeKind.DECIMAL
+        ? new DecimalType(column.getPrecision(), column.getScale())
+        : Type.of(kind);
+  }
+
+  /** Returns the content id of the table that a query without a statement digest creates. */
+  public static String getContentId(Submission submission) {
+    return submission.getFingerprint().isEmpty()
+        ? submission.getQueryId()
+        : submission.getFingerprint();
   }
 
   /** Only its result identifies a skipped write. */

@@ -9,6 +9,8 @@ import dev.waybill.common.id.RunId;
 import dev.waybill.common.setting.QuerySettings;
 import dev.waybill.common.setting.SettingParsers;
 import dev.waybill.coordinator.migration.Version1Records;
+import dev.waybill.coordinator.migration.Version3Records;
+import dev.waybill.coordinator.query.InputIdentity;
 import dev.waybill.coordinator.record.CatalogChange;
 import dev.waybill.coordinator.record.CatalogEntry;
 import dev.waybill.coordinator.record.CatalogVersion;
@@ -375,9 +377,8 @@ public record Catalog(Map<String, CatalogEntry> entries) {
       entry.setKeyedVersionCount(base == null ? 1 : base.getKeyedVersionCount() + 1);
     }
     if (base != null) {
-      // Readers have recorded the ids before format version 4, which omit the base's modifications.
       String baseContentId =
-          submission.getRunOwnerId().isEmpty() ? base.getContentId() : getContentId(base);
+          Version3Records.lacksOwner(submission) ? base.getContentId() : getContentId(base);
       entry
           .setSpansRuns(
               !isWrittenOnlyByRun(
@@ -442,9 +443,7 @@ public record Catalog(Map<String, CatalogEntry> entries) {
   private static String computeContentId(QuerySummary summary) {
     Submission submission = summary.getSubmission();
     if (submission.getStatementDigest().isEmpty()) {
-      return submission.getFingerprint().isEmpty()
-          ? submission.getQueryId()
-          : submission.getFingerprint();
+      return Version1Records.getContentId(submission);
     }
     List<String> parts =
         new ArrayList<>(List.of(submission.getRunKey(), submission.getStatementDigest()));

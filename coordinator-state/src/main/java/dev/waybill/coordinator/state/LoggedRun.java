@@ -93,11 +93,6 @@ public final class LoggedRun {
     return outcomes.size() == record.getStatementsCount();
   }
 
-  /** Returns a number that orders submissions, whatever the clocks of their leaders showed. */
-  public static long getOrderKey(RunRecord record) {
-    return Math.max(record.getOrderKey(), record.getTimeMillis());
-  }
-
   /** Returns false if the summary of the run's only query answers a repeated request. */
   public static boolean requiresArchiving(RunRecord record) {
     return !record.getIsSingleQuery() || !record.getRunId().isEmpty();

@@ -2,6 +2,7 @@ package dev.waybill.coordinator.state;
 
 import dev.waybill.common.id.SubmissionId;
 import dev.waybill.coordinator.migration.Version1Records;
+import dev.waybill.coordinator.migration.Version3Records;
 import dev.waybill.coordinator.record.LogRecord;
 import dev.waybill.coordinator.record.QuerySummary;
 import dev.waybill.coordinator.record.RunMeasurements;
@@ -46,7 +47,7 @@ public final class LoggedRuns {
   }
 
   void addRun(RunRecord record) {
-    maxOrderKey = Math.max(maxOrderKey, LoggedRun.getOrderKey(record));
+    maxOrderKey = Math.max(maxOrderKey, Version3Records.getOrderKey(record));
     var run = new LoggedRun(record);
     runs.put(run.getId(), run);
   }
@@ -102,7 +103,7 @@ public final class LoggedRuns {
   }
 
   void archiveRun(RunOverview overview) {
-    maxOrderKey = Math.max(maxOrderKey, LoggedRun.getOrderKey(overview.getRun()));
+    maxOrderKey = Math.max(maxOrderKey, Version3Records.getOrderKey(overview.getRun()));
     runs.remove(new SubmissionId(overview.getRun().getSubmissionId()));
     if (!overview.getRun().getIsSingleQuery()) {
       archivedRuns.addLast(overview);

@@ -4,6 +4,7 @@ import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.id.Principal;
 import dev.waybill.common.id.QueryId;
 import dev.waybill.common.id.SubmissionId;
+import dev.waybill.coordinator.migration.Version3Records;
 import dev.waybill.coordinator.record.LogRecord;
 import dev.waybill.coordinator.record.PlanRecord;
 import dev.waybill.coordinator.record.QuerySummary;
@@ -239,7 +240,7 @@ final class UnresolvedQueries {
             queryId,
             StatementSubmissions.createSubmission(run, index).toBuilder()
                 .setQueryId(queryId)
-                .setOrderKey(LoggedRun.getOrderKey(run))
+                .setOrderKey(Version3Records.getOrderKey(run))
                 .build());
     addQuery(
         new Query(

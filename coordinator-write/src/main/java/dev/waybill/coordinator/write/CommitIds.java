@@ -2,7 +2,7 @@ package dev.waybill.coordinator.write;
 
 import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.error.WaybillException;
-import dev.waybill.common.id.IdDigests;
+import dev.waybill.coordinator.migration.Version3Records;
 import dev.waybill.coordinator.record.CatalogChange;
 import dev.waybill.coordinator.record.Submission;
 import java.util.List;
@@ -28,25 +28,15 @@ final class CommitIds {
 
   private CommitIds() {}
 
-  static String getCommitId(Submission submission) {
-    return submission.getCommitId().isEmpty()
-        ? IdDigests.deriveId(
-            List.of(
-                submission.getSubmissionId(),
-                Integer.toString(submission.getStatementIndex()),
-                Long.toString(submission.getTimeMillis())))
-        : submission.getCommitId();
-  }
-
   static void markSnapshot(SnapshotUpdate<?> update, Submission submission, long rowCount) {
     update.set(QUERY_ID_PROPERTY, submission.getQueryId());
-    update.set(COMMIT_ID_PROPERTY, getCommitId(submission));
+    update.set(COMMIT_ID_PROPERTY, Version3Records.getCommitId(submission));
     update.set(ROW_COUNT_PROPERTY, Long.toString(rowCount));
   }
 
   /** Returns the snapshot that {@code submission} has committed, even if it was rolled back. */
   static Optional<Snapshot> findSnapshot(TableMetadata table, Submission submission) {
-    String commitId = getCommitId(submission);
+    String commitId = Version3Records.getCommitId(submission);
     return streamSummarizedSnapshots(table)
         .filter(snapshot ->
             snapshot.summary().containsKey(COMMIT_ID_PROPERTY)
@@ -63,7 +53,6 @@ final class CommitIds {
   static void verifyHistory(TableMetadata table, CommitRequest request) {
     CommitRequest.InheritedRun run = Objects.requireNonNull(request.inheritedRun());
     CatalogChange change = request.plan().getCatalogChange();
-    // Before log format 4, the commit id depends on the time at which the statement starts.
     Submission accepted = request.submission().toBuilder().setTimeMillis(run.timeMillis()).build();
     if (!hasHistorySinceRun(table, run, change.getIsDrop())
         || streamSummarizedSnapshots(table)
@@ -133,10 +122,8 @@ final class CommitIds {
             ROW_COUNT_PROPERTY, summary.getOrDefault(SnapshotSummary.ADDED_RECORDS_PROP, "0")));
   }
 
-  /** Before log format 4, only the query id and the time identify a statement. */
   private static boolean isUnmarkedCommit(Snapshot snapshot, Submission submission) {
-    return submission.getCommitId().isEmpty()
-        && submission.getQueryId().equals(snapshot.summary().get(QUERY_ID_PROPERTY))
-        && snapshot.timestampMillis() >= submission.getTimeMillis();
+    return Version3Records.isUnmarkedCommit(
+        submission, snapshot.summary().get(QUERY_ID_PROPERTY), snapshot.timestampMillis());
   }
 }

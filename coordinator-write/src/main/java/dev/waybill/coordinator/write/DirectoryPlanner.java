@@ -1,6 +1,7 @@
 package dev.waybill.coordinator.write;
 
 import com.google.protobuf.ByteString;
+import dev.waybill.coordinator.migration.Version3Records;
 import dev.waybill.coordinator.record.Submission;
 import dev.waybill.coordinator.record.WritePlan;
 import dev.waybill.plan.PlanCodec;
@@ -37,7 +38,7 @@ record DirectoryPlanner(
   }
 
   static String getStagingName(Submission submission) {
-    return PublicationMarkers.STAGING_PREFIX + CommitIds.getCommitId(submission);
+    return PublicationMarkers.STAGING_PREFIX + Version3Records.getCommitId(submission);
   }
 
   @Override

@@ -15,6 +15,7 @@ import dev.waybill.common.error.WaybillException;
 import dev.waybill.common.id.IdDigests;
 import dev.waybill.common.id.Principal;
 import dev.waybill.common.id.RunId;
+import dev.waybill.coordinator.migration.Version3Records;
 import dev.waybill.coordinator.record.CatalogEntry;
 import dev.waybill.coordinator.record.PlanRecord;
 import dev.waybill.coordinator.record.RepeatedWrite;
@@ -95,7 +96,7 @@ public final class LaterWrites {
           .setWriteSeriesId(
               ownerId.equals(previous.getRunOwnerId())
                   ? previous.getWriteSeriesId()
-                  : CommitIds.getCommitId(submission));
+                  : Version3Records.getCommitId(submission));
     }
   }
 
@@ -242,7 +243,7 @@ public final class LaterWrites {
     if (submission.hasRepeatedWrite()
         && submission.getWrite().getKind() == TableWrite.Kind.MODIFY
         && !hasNoForeignWrites(submission, entry)
-        && !(entry != null && isOwnLegacyTable(entry, submission))) {
+        && !(entry != null && Version3Records.isOwnTableWithoutSnapshots(entry, submission))) {
       tables
           .loadTable(plan.getCatalogChange().getName(), entry)
           .ifPresent(target -> of(target, submission, entry).verifyTableRemoval());
@@ -329,14 +330,6 @@ public final class LaterWrites {
         && (Catalog.isWrittenOnlyByRun(
                 entry, submission.getRunKey(), Principal.decodeName(submission.getPrincipal()))
             || (!seriesId.isEmpty() && seriesId.equals(entry.getState().getWriteSeriesId())));
-  }
-
-  /** Returns whether the statement created {@code entry} before tables had snapshots. */
-  private static boolean isOwnLegacyTable(CatalogEntry entry, Submission submission) {
-    return !entry.hasState()
-        && entry.getRunKey().equals(submission.getRunKey())
-        && Principal.decodeName(entry.getPrincipal())
-            .equals(Principal.decodeName(submission.getPrincipal()));
   }
 
   /** Without its history, any later write to the table may have changed the overwritten rows. */
@@ -426,7 +419,7 @@ public final class LaterWrites {
   private boolean isOwn(Snapshot snapshot) {
     Map<String, String> summary = getSummary(snapshot);
     String ownerId = summary.getOrDefault(RUN_OWNER_PROPERTY, "");
-    return ownerId.isEmpty() || submission.getRunOwnerId().isEmpty()
+    return ownerId.isEmpty() || Version3Records.lacksOwner(submission)
         ? RunId.isSameRun(submission.getRunKey(), summary.getOrDefault(RUN_KEY_PROPERTY, ""))
         : ownerId.equals(submission.getRunOwnerId());
   }

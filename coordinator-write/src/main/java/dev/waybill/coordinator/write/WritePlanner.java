@@ -6,6 +6,7 @@ import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.error.WaybillException;
 import dev.waybill.common.id.IdDigests;
 import dev.waybill.common.type.TableDefinition;
+import dev.waybill.coordinator.migration.Version3Records;
 import dev.waybill.coordinator.record.PlanRecord;
 import dev.waybill.coordinator.record.Submission;
 import dev.waybill.coordinator.record.TableState;
@@ -63,7 +64,7 @@ public final class WritePlanner implements OutputPlanner {
     if (!tables.isExternal(name)) {
       // Caches identify a file by its table's UUID and its path, so a statement that a restored
       // store executes on other inputs needs other paths.
-      List<String> parts = new ArrayList<>(List.of(CommitIds.getCommitId(submission)));
+      List<String> parts = new ArrayList<>(List.of(Version3Records.getCommitId(submission)));
       if (!(change instanceof TableChange.Create)) {
         inputs.stream().map(TableSnapshot::getContentId).sorted().forEach(parts::add);
       }

@@ -1,6 +1,7 @@
 package dev.waybill.coordinator.scheduler.lifecycle;
 
 import dev.waybill.common.id.SubmissionId;
+import dev.waybill.coordinator.migration.Version3Records;
 import dev.waybill.coordinator.record.CatalogChange;
 import dev.waybill.coordinator.record.CatalogEntry;
 import dev.waybill.coordinator.record.CommitAttempt;
@@ -10,7 +11,6 @@ import dev.waybill.coordinator.record.Submission;
 import dev.waybill.coordinator.record.TableState;
 import dev.waybill.coordinator.record.UnverifiedRuns;
 import dev.waybill.coordinator.state.DurableState;
-import dev.waybill.coordinator.state.LoggedRun;
 import dev.waybill.coordinator.write.CommitRequest;
 import java.util.HashMap;
 import java.util.Map;
@@ -31,7 +31,8 @@ final class InheritedRuns {
   InheritedRuns(DurableState state) {
     this.state = state;
     state.getLoggedRuns().getRuns().forEach((id, run) -> runsById.put(id.value(), run.getRecord()));
-    long maxOrderKey = runsById.values().stream().mapToLong(LoggedRun::getOrderKey).max().orElse(0);
+    long maxOrderKey =
+        runsById.values().stream().mapToLong(Version3Records::getOrderKey).max().orElse(0);
     allRuns = UnverifiedRuns.newBuilder().setMaxOrderKey(maxOrderKey).build();
   }
 
@@ -100,7 +101,7 @@ final class InheritedRuns {
   }
 
   private static boolean containsRun(UnverifiedRuns runs, RunRecord run) {
-    return LoggedRun.getOrderKey(run) <= runs.getMaxOrderKey()
+    return Version3Records.getOrderKey(run) <= runs.getMaxOrderKey()
         && !runs.getVerifiedSubmissionIdsList().contains(run.getSubmissionId());
   }
 }

@@ -2,6 +2,7 @@ package dev.waybill.coordinator.scheduler.lifecycle;
 
 import dev.waybill.common.error.WaybillException;
 import dev.waybill.common.id.QueryId;
+import dev.waybill.coordinator.migration.Version3Records;
 import dev.waybill.coordinator.record.CatalogEntry;
 import dev.waybill.coordinator.record.LogRecord;
 import dev.waybill.coordinator.record.QuerySummary;
@@ -159,16 +160,12 @@ public final class ResultCleaner {
     return deletion;
   }
 
-  /**
-   * Before log format 4, the result of a CREATE is in the data directory of its table. Those files
-   * are deleted unless the table uses them.
-   */
+  /** The files of a result inside its table are deleted unless the table uses them. */
   private QuerySummary createTombstone(QuerySummary summary) {
     QuerySummary.Builder tombstone = QueryRecords.createTombstone(summary).toBuilder();
     QueryId queryId = QueryRecords.getQueryId(summary);
     tombstone.setHasTableFiles(summary.getHasTableFiles() || findTable(queryId).isPresent());
-    if (summary.getResult().getFilesList().stream()
-        .anyMatch(file -> file.getName().contains("/"))) {
+    if (Version3Records.hasResultInTable(summary)) {
       tombstone.setWriteDirectories(
           summary.getWriteDirectories().toBuilder().clearCommittedPrefixes());
     }

@@ -1,4 +1,4 @@
-package dev.waybill.coordinator.state;
+package dev.waybill.coordinator.query;
 
 /**
  * What a query read from one table or view. It is stored as its components with slashes between

@@ -1,4 +1,4 @@
-package dev.waybill.coordinator.state;
+package dev.waybill.coordinator.query;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
