@@ -59,7 +59,7 @@ public final class SchedulerInvariants {
       attemptCount += runningCount;
     }
     require(
-        stage.getState().isNeeded() == stage.getConsumers().stream().anyMatch(stage::isNeededBy),
+        stage.getState().isNeeded() == stage.isRequested(),
         "a stage's state differs from the needs of its consumers");
     require(
         !stage.getState().isNeeded()

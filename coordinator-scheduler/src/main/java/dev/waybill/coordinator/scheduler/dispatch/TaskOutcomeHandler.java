@@ -96,7 +96,7 @@ public final class TaskOutcomeHandler {
     } else if (report.getFailure().hasCast()) {
       attempt
           .stage()
-          .failConsumers(ColumnCastException.decodeFailure(report.getFailure(), attempt.stage()));
+          .failQuery(ColumnCastException.decodeFailure(report.getFailure(), attempt.stage()));
     } else if (report.getFailure().getErrorCode().equals(ErrorCode.BUCKET_LOST.name())) {
       fills.handleMiss(
           attempt,
@@ -284,7 +284,7 @@ public final class TaskOutcomeHandler {
           attempt, kind.getRetryDelayMillis(failureCount), history.requiresExclusiveRetry());
       return;
     }
-    stage.failConsumers(
+    stage.failQuery(
         errorFactory.apply(
             failureCount == 1
                 ? message

@@ -43,7 +43,7 @@ final class WorkerCrashes {
         blockedRetries.remove(retry);
         retry.stage().addLaunchBlocks(-1);
         if (!allowsRetry) {
-          retry.stage().failConsumers(retry.error());
+          retry.stage().failQuery(retry.error());
         }
       }
     }
@@ -93,7 +93,7 @@ final class WorkerCrashes {
                     attempt.worker().getId(),
                     attempt.worker().entry.host()));
     if (crashCount >= FailureKind.WORKER_CRASH.maxFailureCount) {
-      stage.failConsumers(error);
+      stage.failQuery(error);
     } else {
       stage.addLaunchBlocks(1);
       blockedRetries.add(

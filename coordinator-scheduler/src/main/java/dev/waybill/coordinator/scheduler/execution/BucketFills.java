@@ -178,7 +178,7 @@ public final class BucketFills {
               .toList();
       if (removeHolders(layout, groups, new BucketRange(taskIndex, taskIndex + 1))
           > MAX_LOSS_COUNT) {
-        stage.failConsumers(
+        stage.failQuery(
             new WaybillException(
                 ErrorCode.BUCKET_LOST,
                 "A cache has lost buckets of %s more than %d times"

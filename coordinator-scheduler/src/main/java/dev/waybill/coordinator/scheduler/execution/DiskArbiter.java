@@ -6,6 +6,7 @@ import dev.waybill.coordinator.scheduler.stage.StageExecution;
 import dev.waybill.metadata.StageId;
 import dev.waybill.protocol.message.Heartbeat;
 import java.util.Map;
+import java.util.Optional;
 
 /** Tells whether a task lacked disk space because of its own query's files. */
 public final class DiskArbiter {
@@ -28,7 +29,6 @@ public final class DiskArbiter {
 
   private boolean isNeededBy(StageId stageId, ConsumingQuery query) {
     StageExecution stage = stages.findStage(stageId);
-    return stage != null
-        && stage.getActiveConsumers().stream().anyMatch(consumer -> consumer.query.equals(query));
+    return stage != null && stage.isRequested() && stage.findQuery().equals(Optional.of(query));
   }
 }

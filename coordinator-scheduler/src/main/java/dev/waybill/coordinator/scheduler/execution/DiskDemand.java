@@ -4,7 +4,6 @@ import dev.waybill.coordinator.scheduler.stage.StageExecution;
 import dev.waybill.coordinator.scheduler.stage.StageState;
 import dev.waybill.sql.rewrite.Lists;
 import java.util.List;
-import java.util.Set;
 
 /**
  * The disk space of one running query's shuffles. A stage's size is extrapolated from its finished
@@ -22,12 +21,11 @@ record DiskDemand(
     long heldBytes,
     long remainingBytes,
     long nextStageBytes) {
-  /** Omits the sizes of {@code chargedStages}, and adds the query's other stages to them. */
-  static DiskDemand measureQuery(QueryExecution query, Set<StageExecution> chargedStages) {
+  static DiskDemand measureQuery(QueryExecution query) {
     List<StageExecution> neededStages =
         query.getConsumers().stream()
-            .filter(consumer -> consumer.stage.isNeededBy(consumer))
             .map(consumer -> consumer.stage)
+            .filter(StageExecution::isRequested)
             .toList();
     List<StageExecution> runningStages =
         Lists.filter(neededStages, stage -> stage.getState() == StageState.RUNNING);
@@ -35,15 +33,12 @@ record DiskDemand(
     long remainingBytes = 0;
     long nextStageBytes = 0;
     for (StageExecution stage : neededStages) {
-      if (chargedStages.add(stage)) {
-        long totalBytes = getMeanTaskBytes(stage) * stage.outputs.getTaskCount();
-        heldBytes += getHeldBytes(stage);
-        remainingBytes += getRemainingBytes(stage);
-        // An input is released before the next stage starts.
-        boolean isConsumed =
-            runningStages.stream().anyMatch(reader -> reader.inputs.contains(stage));
-        nextStageBytes += isConsumed ? -totalBytes : totalBytes;
-      }
+      long totalBytes = getMeanTaskBytes(stage) * stage.outputs.getTaskCount();
+      heldBytes += getHeldBytes(stage);
+      remainingBytes += getRemainingBytes(stage);
+      // An input is released before the next stage starts.
+      boolean isConsumed = runningStages.stream().anyMatch(reader -> reader.inputs.contains(stage));
+      nextStageBytes += isConsumed ? -totalBytes : totalBytes;
     }
     return new DiskDemand(
         query,

@@ -205,9 +205,7 @@ public final class DiskLedger {
             disks,
             workerCount,
             disk -> disk.worker().getHeartbeat().getIsDraining() ? 0 : disk.cacheCapacityBytes());
-    Set<StageExecution> chargedStages = new HashSet<>();
-    List<DiskDemand> demands =
-        Lists.map(queries, query -> DiskDemand.measureQuery(query, chargedStages));
+    List<DiskDemand> demands = Lists.map(queries, DiskDemand::measureQuery);
     // The files also include spills, local copies and unused attempts, but lag and omit memory.
     long fileBytes =
         disks.stream().mapToLong(disk -> disk.worker().getHeartbeat().getDiskBytes()).sum()
@@ -220,7 +218,7 @@ public final class DiskLedger {
     measuredShuffleBytes = reservedBytes - layouts.sumReservedBytes();
     grantStages(demands, selected);
 
-    reserveBucketSpace(chargedStages);
+    reserveBucketSpace(queries);
     launcher.disks.removeEndedWorkers();
     disks.forEach(this::applyStatus);
   }
@@ -331,15 +329,18 @@ public final class DiskLedger {
           grant.taskBytes = Math.min(maxUnmeasuredTaskBytes, UNMEASURED_TASK_GROWTH * inputBytes);
         }
         if (wasBlocked && grant.allowsLaunch()) {
-          stage.getActiveConsumers().forEach(consumer -> consumer.query.requestUpdate());
+          stage.requestQueryUpdate();
         }
       }
     }
   }
 
-  private void reserveBucketSpace(Set<StageExecution> neededStages) {
+  private void reserveBucketSpace(List<QueryExecution> queries) {
     long outputBytes =
-        neededStages.stream()
+        queries.stream()
+            .flatMap(query -> query.getConsumers().stream())
+            .map(consumer -> consumer.stage)
+            .filter(StageExecution::isRequested)
             .filter(stage -> stage.plan.readsBuckets() && stage.diskGrant.isReserved)
             .mapToLong(DiskDemand::getRemainingBytes)
             .sum();

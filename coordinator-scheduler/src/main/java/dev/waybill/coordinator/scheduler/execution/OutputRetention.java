@@ -1,5 +1,6 @@
 package dev.waybill.coordinator.scheduler.execution;
 
+import dev.waybill.coordinator.scheduler.stage.ConsumingQuery;
 import dev.waybill.coordinator.scheduler.stage.StageExecution;
 import dev.waybill.coordinator.scheduler.worker.WorkerRegistry;
 import dev.waybill.coordinator.scheduler.worker.WorkerState;
@@ -38,7 +39,7 @@ final class OutputRetention {
 
   /** Returns whether the outputs of the suspended {@code stage} stay. */
   boolean isRetained(StageExecution stage) {
-    return stage.outputs.getOutputCount() > 0 && isRetainedForConsumers(stage);
+    return stage.outputs.getOutputCount() > 0 && isRetainedForQuery(stage);
   }
 
   /**
@@ -48,7 +49,7 @@ final class OutputRetention {
   void releaseOutputs(StageExecution stage, Map<Integer, WorkerState> lowWorkers) {
     if (stage.getState().isNeeded()
         || isWorthItsSpace(stage, SCARCE_RETENTION_NANOS_PER_BYTE)
-        || stage.getConsumers().stream().anyMatch(consumer -> consumer.query.mayNeedAnyStage())) {
+        || stage.findQuery().filter(ConsumingQuery::mayNeedAnyStage).isPresent()) {
       return;
     }
     if (2 * lowWorkers.size() > workers.getWorkers().size()) {
@@ -63,10 +64,10 @@ final class OutputRetention {
     }
   }
 
-  private boolean isRetainedForConsumers(StageExecution stage) {
+  private boolean isRetainedForQuery(StageExecution stage) {
 
-    return stage.getConsumers().stream().anyMatch(consumer -> consumer.query.mayNeedAnyStage())
-        || (!stage.getConsumers().isEmpty()
+    return stage.findQuery().filter(ConsumingQuery::mayNeedAnyStage).isPresent()
+        || (stage.findQuery().isPresent()
             && (estimateRecomputationNanos(stage)
                     >= EXPENSIVE_SHUFFLE_NANOS * workers.getClusterShape().slotCount()
                 || isWorthItsSpace(stage, RETENTION_NANOS_PER_BYTE)));

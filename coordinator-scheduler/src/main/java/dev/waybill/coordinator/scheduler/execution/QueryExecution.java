@@ -294,7 +294,7 @@ public final class QueryExecution implements ConsumingQuery {
     }
   }
 
-  /** Leaves all stages. Those without another consumer then end. */
+  /** Leaves all stages, which then end. */
   public void stop() {
     if (state == State.STOPPED) {
       return;
@@ -302,7 +302,7 @@ public final class QueryExecution implements ConsumingQuery {
     state = State.STOPPED;
     runnableStages = List.of();
     for (StageConsumer consumer : stages.getConsumers()) {
-      consumer.stage.removeConsumer(consumer);
+      consumer.stage.removeConsumer();
       scheduler.onStageUnneeded(consumer.stage);
     }
     scheduler.onQueryStopped(this);
@@ -388,9 +388,9 @@ public final class QueryExecution implements ConsumingQuery {
         neededStages.stream().map(PlannedStage::getId).collect(Collectors.toSet());
     for (StageConsumer consumer : stages.getConsumers()) {
       if (neededIds.contains(consumer.plan.getId())) {
-        consumer.stage.activateConsumer(consumer);
+        consumer.stage.requestOutputs();
       } else {
-        consumer.stage.deactivateConsumer(consumer);
+        consumer.stage.withdrawRequest();
         scheduler.onStageUnneeded(consumer.stage);
       }
     }

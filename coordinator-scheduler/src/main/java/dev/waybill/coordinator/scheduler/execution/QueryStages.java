@@ -112,7 +112,7 @@ final class QueryStages {
       StageLayout layout =
           stage.outputs.hasPublishedVersion() ? null : sizer.findWiderLayout(stage);
       if (layout != null) {
-        stage.removeConsumer(consumer);
+        stage.removeConsumer();
         scheduler.onStageUnneeded(stage);
         bindStage(
             consumer.plan,
@@ -161,7 +161,7 @@ final class QueryStages {
       PlannedStage planned, StageExecution stage, StageSummary summary) {
     var consumer = new StageConsumer(query, planned, stage, summary);
     consumers.put(planned.getId(), consumer);
-    stage.addConsumer(consumer);
+    stage.setConsumer(consumer);
     return consumer;
   }
 }

@@ -136,7 +136,7 @@ public final class PoolShares {
   }
 
   public boolean allowsLaunch(StageExecution stage) {
-    Share share = getShare(stage.getChargedConsumer().query.getPoolName());
+    Share share = getShare(stage.getConsumer().query.getPoolName());
     return share.load < share.maxLoad && (contenders.isEmpty() || share.equals(selectContender()));
   }
 

@@ -17,8 +17,8 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Binds a stage of one query's plan to the {@link StageExecution} that computes it. Each attempt is
- * charged to one consumer, so the costs of all queries add up to the work of the cluster.
+ * Binds a stage of one query's plan to the {@link StageExecution} that computes it, and sums the
+ * costs of its attempts.
  */
 public final class StageConsumer {
   public final ConsumingQuery query;
@@ -128,7 +128,7 @@ public final class StageConsumer {
         costs
             .clone()
             .mergeFrom(stage.counters.createSummary(wallClockMillis))
-            .setRunningTaskCount(stage.isNeededBy(this) ? stage.tasks.getRunningCount() : 0);
+            .setRunningTaskCount(stage.isRequested() ? stage.tasks.getRunningCount() : 0);
     for (TaskReport.Success progress : progressByAttempt.values()) {
       addCounters(summary, progress, true);
       summary.setOutputRowCount(summary.getOutputRowCount() + progress.getOutputRowCount());

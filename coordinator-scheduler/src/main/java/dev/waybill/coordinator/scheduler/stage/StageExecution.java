@@ -24,7 +24,7 @@ import java.util.Deque;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
-import java.util.SequencedSet;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
@@ -32,11 +32,11 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A started stage: its tasks, its outputs and the queries that consume them.
+ * A started stage: its tasks and its outputs.
  *
- * <p>The {@code StageScheduler} owns it, not a query. A query refers to it through a {@link
- * StageConsumer} until the query ends, and says when it needs the outputs. Tasks run while any
- * consumer needs them. Only this class changes the {@link StageState}.
+ * <p>Its query refers to it through a {@link StageConsumer} until the query ends, and says when it
+ * needs the outputs. Tasks run only then. The {@code StageScheduler} removes the stage afterwards.
+ * Only this class changes the {@link StageState}.
  */
 public final class StageExecution {
   /**
@@ -75,8 +75,12 @@ public final class StageExecution {
   final long layoutChecksum;
   private final CheckpointSchedule checkpoints;
   private final StageInputs inputState;
-  private final Set<StageConsumer> consumers = new LinkedHashSet<>();
-  private final SequencedSet<StageConsumer> activeConsumers = new LinkedHashSet<>();
+
+  /** Null once the query has ended or replaced this stage. */
+  private @Nullable StageConsumer consumer;
+
+  /** Whether {@link #consumer} needs the outputs now. */
+  private boolean isRequested;
 
   private StageState state = StageState.SUSPENDED;
   private long stateStartMillis;
@@ -190,7 +194,7 @@ public final class StageExecution {
   /** No task is launched while the sum of all {@code count}s is positive. */
   public void addLaunchBlocks(int count) {
     launchBlockCount += count;
-    activeConsumers.forEach(consumer -> consumer.query.requestUpdate());
+    requestQueryUpdate();
   }
 
   /** Returns the partition totals, which remain valid after outputs are lost, or null. */
@@ -213,47 +217,52 @@ public final class StageExecution {
     return mayHaveUnusedFiles;
   }
 
-  public Set<StageConsumer> getConsumers() {
-    return consumers;
+  /** Returns empty once the query has ended or replaced this stage. */
+  public Optional<ConsumingQuery> findQuery() {
+    return Optional.ofNullable(consumer).map(bound -> bound.query);
   }
 
-  /** Returns the consumers that need the outputs now. */
-  public Set<StageConsumer> getActiveConsumers() {
-    return activeConsumers;
+  /** Returns the consumer of a requested stage. */
+  StageConsumer getConsumer() {
+    return Objects.requireNonNull(consumer);
   }
 
-  /** Returns the consumer to which new attempts are charged. */
-  StageConsumer getChargedConsumer() {
-    return activeConsumers.getFirst();
+  public void setConsumer(StageConsumer consumer) {
+    this.consumer = consumer;
   }
 
-  public void addConsumer(StageConsumer consumer) {
-    consumers.add(consumer);
+  public void removeConsumer() {
+    consumer = null;
+    isRequested = false;
   }
 
-  public void removeConsumer(StageConsumer consumer) {
-    consumers.remove(consumer);
-    activeConsumers.remove(consumer);
-  }
-
-  /** Records that {@code consumer} needs the outputs, which resumes a suspended stage. */
-  public void activateConsumer(StageConsumer consumer) {
-    activeConsumers.add(consumer);
+  /** Records that the query needs the outputs, which resumes a suspended stage. */
+  public void requestOutputs() {
+    isRequested = true;
     advance();
   }
 
-  /** Records that {@code consumer} does not need the outputs now. */
-  public void deactivateConsumer(StageConsumer consumer) {
-    activeConsumers.remove(consumer);
+  /** Records that the query does not need the outputs now. */
+  public void withdrawRequest() {
+    isRequested = false;
   }
 
-  public boolean isNeededBy(StageConsumer consumer) {
-    return activeConsumers.contains(consumer);
+  public boolean isRequested() {
+    return isRequested;
   }
 
-  /** Fails the queries that need the outputs now. */
-  public void failConsumers(WaybillException error) {
-    activeConsumers.forEach(consumer -> consumer.query.fail(error));
+  /** Updates the query if it needs the outputs now. */
+  public void requestQueryUpdate() {
+    if (isRequested) {
+      getConsumer().query.requestUpdate();
+    }
+  }
+
+  /** Fails the query if it needs the outputs now. */
+  public void failQuery(WaybillException error) {
+    if (isRequested) {
+      getConsumer().query.fail(error);
+    }
   }
 
   /** Accepts the output of {@code attempt}, and ends all attempts of its task. */
@@ -287,7 +296,7 @@ public final class StageExecution {
     advance();
     // The attempts of a canceled query end only after the current batch of events.
     if (rowLimit == null
-        && !activeConsumers.isEmpty()
+        && isRequested
         && !outputs.isComplete()
         && !outputs.hasPublishedVersion()
         && checkpoints.claimCheckpoint(
@@ -295,7 +304,7 @@ public final class StageExecution {
             success.getElapsedNanos(),
             workers.getClusterShape().slotCount())) {
 
-      getChargedConsumer().query.logStage(getChargedConsumer());
+      getConsumer().query.logStage(getConsumer());
     }
   }
 
@@ -369,9 +378,11 @@ public final class StageExecution {
     }
   }
 
-  /** Ends the attempts if no consumer needs the outputs. Returns whether the stage is suspended. */
+  /**
+   * Ends the attempts unless the query needs the outputs. Returns whether the stage is suspended.
+   */
   public boolean trySuspend() {
-    if (state.isNeeded() && activeConsumers.isEmpty()) {
+    if (state.isNeeded() && !isRequested) {
       changeState(StageState.SUSPENDED);
       if (tasks.getRunningCount() > 0) {
         markUnusedFiles();
@@ -391,7 +402,7 @@ public final class StageExecution {
     outputs.forgetWithheldOutputs();
     boolean hasFiles =
         mayHavePartialOutputs || outputs.streamHolderIds().anyMatch(holderId -> holderId > 0);
-    if (consumers.isEmpty()) {
+    if (consumer == null) {
       discardOutputs(IntStream.range(0, outputs.getTaskCount()));
     } else {
       removeHolders(holderId -> holderId > 0);
@@ -405,7 +416,7 @@ public final class StageExecution {
 
   /** Removes a suspended stage unless a query or another stage may need it again. */
   public boolean tryRemove() {
-    if (!consumers.isEmpty() || readerCount > 0) {
+    if (consumer != null || readerCount > 0) {
       return false;
     }
     changeState(StageState.REMOVED);
@@ -443,9 +454,11 @@ public final class StageExecution {
       context.addToCounter(Metric.TABLE_SERIALIZATIONS, 1);
       finishOnWorkers();
       workers.forEachChannel(channel -> channel.updateTable(outputs.getPublishedTable()));
-      consumers.forEach(consumer -> consumer.query.onStagePublished(consumer));
+      if (consumer != null) {
+        consumer.query.onStagePublished(consumer);
+      }
     }
-    if (activeConsumers.isEmpty()) {
+    if (!isRequested) {
       return;
     }
     if (!outputs.isComplete()) {
@@ -458,7 +471,7 @@ public final class StageExecution {
   private boolean isUnblocked() {
     return state == StageState.RUNNING
         && launchBlockCount == 0
-        && !activeConsumers.isEmpty()
+        && isRequested
         && diskGrant.allowsLaunch();
   }
 
@@ -502,7 +515,7 @@ public final class StageExecution {
     if (nextState != state) {
       state = nextState;
       stateStartMillis = context.getTickMillis();
-      activeConsumers.forEach(consumer -> consumer.query.requestUpdate());
+      requestQueryUpdate();
     }
   }
 }

@@ -20,7 +20,7 @@ public final class StageRecords {
             .setLayoutChecksum(stage.layoutChecksum)
             .setOutputSummary(stage.getOutputSummary())
             .setTaskNanos(stage.counters.getTaskNanos());
-    // The frame never changes, so the records of all consumers share it.
+    // The frame never changes, so the record need not copy it.
     return stage.outputs.hasPublishedVersion()
         ? record.setLocationTable(
             UnsafeByteOperations.unsafeWrap(stage.outputs.getPublishedTable().snapshot().frame()))

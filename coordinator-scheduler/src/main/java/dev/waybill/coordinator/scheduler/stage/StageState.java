@@ -1,16 +1,15 @@
 package dev.waybill.coordinator.scheduler.stage;
 
 /**
- * The lifecycle of a {@link StageExecution}. In the first three states at least one query needs the
- * stage.
+ * The lifecycle of a {@link StageExecution}. In the first three states its query needs the stage.
  *
  * <pre>
  * RUNNING   -> SEALING    every task has an output, and the totals are unknown
  * RUNNING   -> AVAILABLE  every task has an output again, or the stage writes a result
  * SEALING   -> AVAILABLE  the workers have reported the totals
  * SEALING, AVAILABLE -> RUNNING    an output is lost
- * RUNNING, SEALING, AVAILABLE -> SUSPENDED    no query needs the stage
- * SUSPENDED -> RUNNING, SEALING, AVAILABLE    a query needs it
+ * RUNNING, SEALING, AVAILABLE -> SUSPENDED    the query does not need the stage
+ * SUSPENDED -> RUNNING, SEALING, AVAILABLE    the query needs it
  * SUSPENDED -> REMOVED    no query or stage refers to it, and it has no outputs
  * </pre>
  */

@@ -154,8 +154,7 @@ public final class TaskLauncher {
     if (!shares.isContended()) {
       return launchTasks(stage, taskIndexes, worker, getTaskWeight(stage));
     }
-    if (shares.exceedsShare(stage.getChargedConsumer().query)
-        && WorkerPool.getQueuedWeight(worker) >= 0) {
+    if (shares.exceedsShare(stage.getConsumer().query) && WorkerPool.getQueuedWeight(worker) >= 0) {
       // The worker's queue stays free for the next stage of a pool that is behind.
       return false;
     }
@@ -182,7 +181,7 @@ public final class TaskLauncher {
     try {
       tasks = encodeTasks(stage, taskIndexes, worker);
     } catch (RuntimeException e) {
-      stage.failConsumers(WaybillException.from(e));
+      stage.failQuery(WaybillException.from(e));
       return false;
     }
     int launchBytes =
@@ -200,7 +199,7 @@ public final class TaskLauncher {
       var attempt =
           new Attempt(
               new AttemptId(stage.id, task.getTaskIndex(), task.getAttempt()),
-              stage.getChargedConsumer(),
+              stage.getConsumer(),
               worker,
               weight,
               context.getTickMillis());
@@ -216,7 +215,7 @@ public final class TaskLauncher {
       pool.markCacheOwner(worker);
     }
     disks.reserveTasks(stage, worker, tasks.size());
-    stage.getChargedConsumer().addAttempts(tasks.size());
+    stage.getConsumer().addAttempts(tasks.size());
     if (stage.plan.writesResult()) {
       resultAttemptQueryIds.add(stage.queryId, tasks.size());
     }
