@@ -23,6 +23,8 @@ from session import Target
 
 PROJECT_DIRECTORY = Path(__file__).resolve().parent.parent.parent
 NAMESPACE_VARIABLE = "WAYBILL_AUDIT_HAS_NAMESPACE"
+# Three of the four workers have the 128 slots from which shuffles have page groups.
+WORKER_OPTIONS = ["threads=44", "memory=1536m", "disk-limit=256m", "cache-size=40m"]
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -101,8 +103,7 @@ def run_local(arguments: argparse.Namespace) -> None:
         os.execvp("unshare", ["unshare", "--mount", *user_options, sys.executable, *sys.argv])
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(143))
     arguments.directory.mkdir(parents=True)
-    worker_options = ["threads=2", "memory=512m", "disk-limit=256m", "cache-size=40m", *arguments.worker_option]
-    distinct_options = {option.split("=")[0]: f"--{option}" for option in worker_options}
+    distinct_options = {option.split("=")[0]: f"--{option}" for option in WORKER_OPTIONS + arguments.worker_option}
     shape = Shape(arguments.store == "minio", arguments.workers, list(distinct_options.values()), arguments.first_port)
     tools_directory = arguments.tools.resolve()
     cluster = LocalCluster(arguments.directory, arguments.launcher.resolve(), tools_directory, shape)

@@ -13,7 +13,15 @@ from pathlib import Path
 from dataset import Dataset, list_files
 from history import History
 from proxy import Address, Proxy
-from read_clients import ArrivalClient, CancelingClient, GroupClient, NightClient, QueryClient, read_acknowledged_result
+from read_clients import (
+    ArrivalClient,
+    CancelingClient,
+    GroupClient,
+    NightClient,
+    QueryClient,
+    SparseKeyClient,
+    read_acknowledged_result,
+)
 from session import OperationError, Session, Target
 from spark_client import SparkClient
 from write_clients import DirectoryClient, PipelineClient, ProbeClient, create_tables, read_tables
@@ -51,6 +59,7 @@ class Load:
         steps = {
             "night": NightClient(open_session("night"), output_uris).run_step,
             "query": QueryClient(open_session("query")).run_step,
+            "sparse": SparseKeyClient(open_session("sparse")).run_step,
             "group": GroupClient(open_session("group")).run_step,
             "pipeline": PipelineClient(open_session("pipeline")).run_step,
             "probe": probe_client.run_step,

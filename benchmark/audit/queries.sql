@@ -126,3 +126,19 @@ FROM events e JOIN accounts a USING (account_id) WHERE e.account_id = 7 OR e.eve
 -- name: dominant_key_outer_join
 SELECT status, kind, count(*), sum(event_id), sum(total), min(note) FROM events e LEFT JOIN orders o
 ON o.order_id = CASE WHEN e.event_id % 3 = $P % 3 THEN e.order_id ELSE $P END GROUP BY ALL
+-- name: sparse_ranks
+SELECT v % 103, count(*), sum(n) FROM (
+  SELECT v, rank() OVER (PARTITION BY v % (300 + 100 * $P) ORDER BY v) AS n
+  FROM (SELECT (event_id * 2 + i) * 2654435761 % 4294967291 * 1000003 AS v FROM events, range(2) r(i))) GROUP BY ALL
+-- name: sparse_frequent_keys
+SELECT v % 107, count(*), sum(n) FROM (
+  SELECT v, rank() OVER (PARTITION BY CASE WHEN v % 3 = 0 THEN v % (301 + 100 * $P) ELSE 1000 * $P + day // 8 END ORDER BY v) AS n
+  FROM (SELECT day, event_id * 2654435761 % 4294967291 * 1000003 AS v FROM events)) GROUP BY ALL
+-- name: sparse_waiting_join
+SELECT k % 109, count(*), sum(v % (n + 1009))
+FROM (SELECT v, v % (300 + 100 * $P) AS k FROM (
+  SELECT (event_id * 3 + i) * 2654435761 % 4294967291 * 1000003 AS v FROM events, range(3) r(i))) LEFT JOIN (
+  SELECT previous_id % 1000 AS k, count(*) AS n FROM (
+    SELECT lag(event_id) OVER (PARTITION BY n % 5003 ORDER BY event_id) AS previous_id FROM (
+      SELECT event_id, event_id + row_number() OVER (PARTITION BY order_id ORDER BY event_id) AS n
+      FROM events WHERE day = $P)) GROUP BY ALL) USING (k) GROUP BY ALL

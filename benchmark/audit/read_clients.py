@@ -29,7 +29,7 @@ SETTING_CHOICES = {
     "reuse.store_buckets": ["auto", "true", "true", "false"],
     "join.broadcast": ["true", "false"],
     "optimizer.max_group_rows": ["2000000", "50000", "10000"],
-    "shuffle.partitions": ["auto", "auto", "auto", "auto", "7", "500"],
+    "shuffle.partitions": ["auto", "auto", "auto", "auto", "7", "500", "3000"],
     "scan.coalesce": ["true", "false"],
     "shuffle.remote": ["auto", "true", "false"],
 }
@@ -108,6 +108,26 @@ class QueryClient:
             read_acknowledged_result(session, {"query_id": query_id, "is_ordered": query.is_ordered})
             repeated_query = json.loads(session.call_leader("POST", "/v1/queries", request))
             session.history.record_event("submission", request=request, query_id=repeated_query["query_id"])
+
+
+class SparseKeyClient:
+    """Uploads shuffles that have fewer keys than partitions. From 128 slots, their page groups are mostly empty."""
+
+    def __init__(self, session: Session) -> None:
+        self._session = session
+
+    def run_step(self, _step_index: int) -> None:
+        session = self._session
+        queries = [query for query in draw_queries(session.random) if query.name.startswith("sparse_")]
+        query = session.random.choice(queries)
+        settings = {
+            "shuffle.upload": "true",
+            "shuffle.partitions": session.random.choice(["1024", "3000", "8192"]),
+            "join.broadcast": "false",
+            "reuse.enabled": "false",
+        }
+        request = {"sql": query.sql, "request_id": str(uuid.uuid4()), "settings": settings}
+        record_result(session, query, session.execute_query(query.name, request)["query_id"], None)
 
 
 class GroupClient:
