@@ -30,11 +30,21 @@ Its packages already had no cycle, so `e545e35e` only moved files. Maven now ref
 | A `migrate` command that rewrites a store | Not built. It must rewrite every archived query on S3 before a leader starts, and cannot add what the old records lack: a query of format 1 has no input ids, and its id does not derive from its run key |
 | **Convert records when they are read, in `coordinator.migration`** | Built. It has the removed settings, the runs, types and parameters of format 1, and the search for that format's queries |
 
-Three kinds of code stay outside that package.
+At first, 13 classes of the runs and writes still tested fields of formats 2 to 5 themselves. `Version3Records`, `Version3InputIds` and `Version5Records` now interpret those,
+and their callers only act on the answer: they refuse a rerun, or recompute a result. `TypeCodec` had a reader of version 1 that no store could reach, because such types occur only in
+table snapshots of version 1, whose queries are planned again. It is deleted. `ArchitectureTest` confines the fields of format 1 to the package.
 
-- `TypeCodec` and `PositionalViews` belong to `common` and `sql`, which are below the coordinator. The second needs the binder, because the columns of an old view's `*` were never stored.
-- `InputComparer`, `InputComparison`, `LaterWrites` and `Catalog` treat a field that formats 1 to 3 lack as unknown, and then refuse a rerun or recompute a result. No conversion can supply that field.
+This code stays outside:
+
+- `PositionalViews` needs the binder, because the columns of an old view's `*` were never stored. The binder is below the coordinator.
+- A table of format 1 or 2 has no Iceberg metadata until its first modification, and its first files are also a saved result. `TableLoader`, `ChangeStager` and `WriteCleanup` handle
+  that state of a table, which the current format stores too.
 - The command line's `cluster.json` and output manifest only gained optional fields.
+
+## Replaced mechanisms
+
+A search for methods, counters and protocol fields that the product never uses or writes found only the fields of old formats. It could not find the one remainder, which was in use:
+a stage still had a set of consumers, and the disk ledger still avoided charging a stage twice, although [waves](bucket-waves.md) had replaced the stages that queries shared. A stage now has one consumer.
 
 ## Libraries and names
 

@@ -1,5 +1,7 @@
 # Stages that belong to the scheduler
 
+[Waves](bucket-waves.md) have since replaced shared stages, so a stage has one consumer.
+
 ## Problem
 
 Each query owned its stages, so two queries could not share one, and a stage ended with the query that had
