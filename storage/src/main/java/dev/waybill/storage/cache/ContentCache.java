@@ -1,6 +1,5 @@
 package dev.waybill.storage.cache;
 
-import com.google.common.collect.Maps;
 import com.sun.management.OperatingSystemMXBean;
 import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.error.WaybillException;
@@ -14,18 +13,12 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
-import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.SequencedSet;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -48,8 +41,6 @@ public final class ContentCache {
   /** The heap usage of one entry, with its access counters. */
   private static final int INDEX_BYTES_PER_ENTRY = 128;
 
-  private static final int FILE_SYSTEM_BLOCK_BYTES = 4096;
-
   private final CacheDirectory directory;
   private final String namespace;
   private final CacheSpace space;
@@ -63,30 +54,12 @@ public final class ContentCache {
   private final LongAdder evictedBytes = new LongAdder();
   private final LongAdder bypassedBytes = new LongAdder();
 
-  /** The file size of each unpinned entry, least recently used first. */
-  private final LinkedHashMap<CacheKey, Long> entries =
-      new LinkedHashMap<>(16, 0.75f, /* accessOrder= */ true);
+  /** Guarded by this cache, except for its byte counts. */
+  private final EntryIndex index = new EntryIndex();
 
-  private final Map<CacheKey, Long> pinnedEntries = new HashMap<>();
-
-  /** The entries that the store has too, and those of them that are pinned, in pinning order. */
-  private final Set<CacheKey> storedKeys = new HashSet<>();
-
-  private final SequencedSet<CacheKey> pinnedStoredKeys = new LinkedHashSet<>();
-
-  private final Map<Integer, Long> pinnedBytesByTag = new HashMap<>();
   private final Map<CacheKey, CompletableFuture<Boolean>> pendingWrites = new HashMap<>();
-  private Set<String> pinnedLayoutIds = Set.of();
-
-  /** Includes the writes in progress. It is read without the lock. */
-  private final AtomicLong usedBytes = new AtomicLong();
-
-  /** The part of {@link #usedBytes} in pinned entries and in the writes of planned entries. */
-  private final AtomicLong pinnedBytes = new AtomicLong();
-
   private volatile Consumer<CacheKey> removalListener = _ -> {};
   private long capacityBytes;
-  private long preferredPinnedBytes;
   private boolean hasLoggedFailure;
 
   /**
@@ -102,7 +75,7 @@ public final class ContentCache {
     maxEntryCount = Math.clamp(indexBytes / INDEX_BYTES_PER_ENTRY, 1, Integer.MAX_VALUE);
     policy = new CachePolicy(maxEntryCount, congestion);
     try {
-      cacheId = directory.recoverEntries(this::addEntry);
+      cacheId = directory.recoverEntries(index::addEntry);
     } catch (IOException e) {
       throw new WaybillException(
           ErrorCode.IO_ERROR, "Cannot use the cache directory %s: %s".formatted(root, e), e);
@@ -120,18 +93,17 @@ public final class ContentCache {
   }
 
   public long getUsedBytes() {
-    return usedBytes.get();
+    return index.usedBytes.get();
   }
 
   /** Returns the part of {@link #getUsedBytes} that cannot be evicted. */
   public long getPinnedBytes() {
-    return pinnedBytes.get();
+    return index.pinnedBytes.get();
   }
 
   /** Returns the size of the entries of each pinned layout. */
   public synchronized Map<String, Long> getPinnedBytesByLayout() {
-    return Maps.toMap(
-        pinnedLayoutIds, id -> pinnedBytesByTag.getOrDefault(CacheKey.computeLayoutTag(id), 0L));
+    return index.getPinnedBytesByLayout();
   }
 
   /**
@@ -139,48 +111,17 @@ public final class ContentCache {
    * CacheKey#withLayout}. The entries of a layout that is no longer pinned are evicted first.
    */
   public synchronized void pinLayouts(Set<String> layoutIds) {
-    pinnedLayoutIds = Set.copyOf(layoutIds);
-    Set<Integer> tags =
-        layoutIds.stream().map(CacheKey::computeLayoutTag).collect(Collectors.toSet());
-    Map<CacheKey, Long> movedEntries = new HashMap<>();
-    movedEntries.putAll(
-        Maps.filterKeys(
-            entries,
-            key ->
-                tags.contains(key.getLayoutTag())
-                    && !pinnedBytesByTag.containsKey(key.getLayoutTag())));
-    movedEntries.putAll(Maps.filterKeys(pinnedEntries, key -> !tags.contains(key.getLayoutTag())));
-    movedEntries.keySet().forEach(this::removeFromIndex);
-    pinnedBytesByTag.keySet().retainAll(tags);
-    tags.forEach(tag -> pinnedBytesByTag.putIfAbsent(tag, 0L));
-    movedEntries.forEach((key, fileSize) -> {
-      addEntry(key, fileSize);
-      if (!tags.contains(key.getLayoutTag())) {
-        entries.putFirst(key, fileSize);
-      }
-    });
+    index.pinLayouts(layoutIds);
   }
 
   /** Makes an existing entry of a pinned layout evictable, or pins it again. */
   public synchronized void setPinned(CacheKey key, boolean isPinned) {
-    Long fileSize = (isPinned ? entries : pinnedEntries).get(key);
-    if (fileSize != null
-        && !(isPinned
-            && storedKeys.contains(key)
-            && getPinnedBytes() + fileSize > preferredPinnedBytes)) {
-      removeFromIndex(key);
-      addEntry(key, fileSize, isPinned);
-    }
+    index.setPinned(key, isPinned);
   }
 
   /** Pins the entries {@code keys} of a pinned layout, and makes its other entries evictable. */
   public synchronized void pinOnly(String layoutId, Set<CacheKey> keys) {
-    int tag = CacheKey.computeLayoutTag(layoutId);
-    pinnedEntries.keySet().stream()
-        .filter(key -> key.getLayoutTag() == tag && !keys.contains(key))
-        .toList()
-        .forEach(key -> setPinned(key, false));
-    keys.forEach(key -> setPinned(key, true));
+    index.pinOnly(layoutId, keys);
   }
 
   /**
@@ -189,12 +130,7 @@ public final class ContentCache {
    * first, because a cycle through more entries than fit would miss every least recently used one.
    */
   public synchronized void markStored(CacheKey key) {
-    if (containsEntry(key)) {
-      storedKeys.add(key);
-      if (pinnedEntries.containsKey(key)) {
-        pinnedStoredKeys.add(key);
-      }
-    }
+    index.markStored(key);
   }
 
   /** Computes the capacity again, and evicts the entries that no longer fit. */
@@ -203,8 +139,7 @@ public final class ContentCache {
     long newPreferredBytes = space.computePreferredPinnedBytes(newCapacityBytes);
     synchronized (this) {
       capacityBytes = newCapacityBytes;
-      preferredPinnedBytes = newPreferredBytes;
-      unpinStoredEntries(0);
+      index.setPreferredPinnedBytes(newPreferredBytes);
     }
     evictExcessEntries();
   }
@@ -214,7 +149,7 @@ public final class ContentCache {
    * count once, unless it is empty.
    */
   public synchronized void recordAccess(CacheKey key, long byteCount, String queryId) {
-    policy.recordAccess(key, byteCount, queryId, entries.size());
+    policy.recordAccess(key, byteCount, queryId, index.getUnpinnedCount());
   }
 
   /** Returns whether the disk is so busy that downloading the value of {@code key} is faster. */
@@ -240,7 +175,8 @@ public final class ContentCache {
   }
 
   public synchronized boolean isFull() {
-    return getUsedBytes() >= capacityBytes - capacityBytes / 64 || getEntryCount() >= maxEntryCount;
+    return getUsedBytes() >= capacityBytes - capacityBytes / 64
+        || index.getEntryCount() >= maxEntryCount;
   }
 
   public synchronized boolean containsEntryOrWrite(CacheKey key) {
@@ -248,19 +184,19 @@ public final class ContentCache {
   }
 
   public synchronized boolean containsEntry(CacheKey key) {
-    return entries.containsKey(key) || pinnedEntries.containsKey(key);
+    return index.containsEntry(key);
   }
 
   /** Like {@link #containsEntry}, and makes the entry the most recently used. */
   public synchronized boolean touchEntry(CacheKey key) {
-    return entries.get(key) != null || pinnedEntries.containsKey(key);
+    return index.touchEntry(key) != null;
   }
 
   /** Returns a reader, which stays valid if the entry is evicted, or null after a miss. */
   public @Nullable EntryReader openEntry(CacheKey key) {
     Long fileSize;
     synchronized (this) {
-      fileSize = pinnedEntries.getOrDefault(key, entries.get(key));
+      fileSize = index.touchEntry(key);
     }
     try {
       return fileSize == null
@@ -347,9 +283,7 @@ public final class ContentCache {
   }
 
   synchronized Map<CacheKey, Long> copyEntrySizes() {
-    Map<CacheKey, Long> sizes = new HashMap<>(entries);
-    sizes.putAll(pinnedEntries);
-    return sizes;
+    return index.copyEntrySizes();
   }
 
   /** Opens the file of an entry, from which another cache can copy it. */
@@ -375,7 +309,7 @@ public final class ContentCache {
       if (totalBytes > (capacityBytes - getPinnedBytes()) / 2) {
         return false;
       }
-      usedBytes.addAndGet(addedBytes);
+      index.usedBytes.addAndGet(addedBytes);
     }
     evictExcessEntries();
     return true;
@@ -384,19 +318,19 @@ public final class ContentCache {
   /** Like {@link #tryReserveBytes} for a planned entry. Other files see the charge first. */
   boolean tryReservePinnedBytes(long addedBytes) {
     synchronized (this) {
-      unpinStoredEntries(addedBytes);
-      if (pinnedEntries.size() >= maxEntryCount) {
+      index.unpinStoredEntries(addedBytes);
+      if (index.getEntryCount() - index.getUnpinnedCount() >= maxEntryCount) {
         return false;
       }
     }
     boolean hasSpace = false;
     try {
-      hasSpace = space.awaitPinnedSpace(addedBytes, pinnedBytes.addAndGet(addedBytes));
+      hasSpace = space.awaitPinnedSpace(addedBytes, index.pinnedBytes.addAndGet(addedBytes));
     } finally {
       if (hasSpace) {
-        usedBytes.addAndGet(addedBytes);
+        index.usedBytes.addAndGet(addedBytes);
       } else {
-        pinnedBytes.addAndGet(-addedBytes);
+        index.pinnedBytes.addAndGet(-addedBytes);
       }
     }
     evictExcessEntries();
@@ -407,10 +341,10 @@ public final class ContentCache {
     CompletableFuture<Boolean> write;
     synchronized (this) {
       if (isCommitted) {
-        addEntry(key, reservedBytes);
+        index.addEntry(key, reservedBytes);
       }
-      usedBytes.addAndGet(-reservedBytes);
-      pinnedBytes.addAndGet(isPlanned ? -reservedBytes : 0);
+      index.usedBytes.addAndGet(-reservedBytes);
+      index.pinnedBytes.addAndGet(isPlanned ? -reservedBytes : 0);
       write = pendingWrites.remove(key);
     }
     if (write != null) {
@@ -445,82 +379,38 @@ public final class ContentCache {
     hasLoggedFailure = true;
   }
 
-  private synchronized void addEntry(CacheKey key, long fileSize) {
-    addEntry(key, fileSize, true);
-  }
-
-  private synchronized void addEntry(CacheKey key, long fileSize, boolean allowsPinning) {
-    boolean isPinned = allowsPinning && pinnedBytesByTag.containsKey(key.getLayoutTag());
-    (isPinned ? pinnedEntries : entries).put(key.withSourceUri(""), fileSize);
-    chargeEntry(key, getDiskBytes(fileSize), isPinned);
-    if (isPinned && storedKeys.contains(key)) {
-      pinnedStoredKeys.add(key);
-    }
-  }
-
-  private void unpinStoredEntries(long addedBytes) {
-    while (!pinnedStoredKeys.isEmpty() && getPinnedBytes() + addedBytes > preferredPinnedBytes) {
-      setPinned(pinnedStoredKeys.getLast(), false);
-    }
-  }
-
   private synchronized boolean forgetEntry(CacheKey key) {
-    storedKeys.remove(key);
-    return removeFromIndex(key);
-  }
-
-  private synchronized boolean removeFromIndex(CacheKey key) {
-    pinnedStoredKeys.remove(key);
-    boolean isPinned = pinnedEntries.containsKey(key);
-    Long fileSize = (isPinned ? pinnedEntries : entries).remove(key);
-    if (fileSize != null) {
-      chargeEntry(key, -getDiskBytes(fileSize), isPinned);
-    }
-    return fileSize != null;
-  }
-
-  private void chargeEntry(CacheKey key, long deltaBytes, boolean isPinned) {
-    usedBytes.addAndGet(deltaBytes);
-    if (isPinned) {
-      pinnedBytes.addAndGet(deltaBytes);
-      pinnedBytesByTag.merge(key.getLayoutTag(), deltaBytes, Long::sum);
-    }
-  }
-
-  private int getEntryCount() {
-    return entries.size() + pinnedEntries.size();
+    return index.removeEntry(key);
   }
 
   private boolean admitsKey(CacheKey key, EntryKind kind) {
     if (!isFull()) {
       return policy.isWorthStoring(key, kind, null);
     }
-    if (entries.isEmpty()) {
+    Map.Entry<CacheKey, Long> victim = index.findVictim();
+    if (victim == null) {
       return false;
     }
-    Map.Entry<CacheKey, Long> victim = entries.firstEntry();
     if (policy.isWorthStoring(key, kind, victim.getKey())) {
       return true;
     }
     // An entry that once was hot must not block all admissions.
-    entries.putLast(victim.getKey(), victim.getValue());
+    var _ = index.touchEntry(victim.getKey());
     return false;
   }
 
   private void evictExcessEntries() {
     List<CacheKey> victims = new ArrayList<>();
     synchronized (this) {
-      while (!entries.isEmpty()
-          && (getUsedBytes() > capacityBytes || getEntryCount() > maxEntryCount)) {
-        victims.add(entries.firstEntry().getKey());
-        evictedBytes.add(entries.firstEntry().getValue());
-        forgetEntry(victims.getLast());
+      for (Map.Entry<CacheKey, Long> victim = index.findVictim();
+          victim != null
+              && (getUsedBytes() > capacityBytes || index.getEntryCount() > maxEntryCount);
+          victim = index.findVictim()) {
+        victims.add(victim.getKey());
+        evictedBytes.add(victim.getValue());
+        index.removeEntry(victim.getKey());
       }
     }
     victims.forEach(this::deleteEntryFile);
-  }
-
-  private static long getDiskBytes(long fileSize) {
-    return Math.ceilDiv(fileSize, FILE_SYSTEM_BLOCK_BYTES) * FILE_SYSTEM_BLOCK_BYTES;
   }
 }
