@@ -28,6 +28,7 @@ decision may have replaced the mechanism. The [manual](../README.md#manual) desc
 - [What the order of a bucket can save](ordered-buckets.md)
 - [The shuffles that buckets leave](second-shuffles.md)
 - [The worker cache](table-cache.md)
+- [What the next night still costs](next-night.md)
 - [Downloading a lake once](downloads-per-night.md)
 - [Reserving disk space](disk-reservations.md)
 - [Isolation between queries](query-isolation.md)

@@ -130,3 +130,12 @@ Two groups per slot exceeded the limit of 4,096 groups, so 400 workers of 8 thre
 
 One group per slot saves 33 to 47 ns of processor time per row, and sends 2 to 3 bytes more. That is a gain on a real network, and about even through the test hosts' tunnels. No cluster of that size was run.
 `ManyPageGroupsTest` reads skewed shuffles of 2,049 to 4,096 groups from memory and from interleaved files.
+
+## A model of the whole path
+
+Page groups gave two wrong answers, [an omitted page](bugs/extended-page-is-omitted.md) and [a repeated one](bugs/uploaded-page-is-read-twice.md), each from a combination that no test had.
+An independent tester (a model) then read the writer, the index, merges, trimming, uploads and the readers, and found no third defect. `ShuffleModelTest` draws all of these together from one seed:
+groups, sparse and skewed partitions, row widths, memory limits, merges, unaccepted attempts, ranges of maps, local copies, uploads, and losses between two slices. It also trims responses, which a server does
+only for a peer on another host, so that no cluster on loopback addresses ever had.
+
+With the repeated page restored, 10 of its first 100 seeds fail, and 4 with the omitted one. Both fail among the 25 seeds of the test suite. `-Dwaybill.shuffle.count=N` runs more.

@@ -1,5 +1,6 @@
 package dev.waybill.worker.upload;
 
+import com.google.common.primitives.Ints;
 import dev.waybill.common.type.Type;
 import dev.waybill.common.vector.Batch;
 import dev.waybill.common.vector.BytesVectorBuilder;
@@ -12,7 +13,6 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.IntSupplier;
 import java.util.stream.IntStream;
-import com.google.common.primitives.Ints;
 
 /** A random shuffle: its page groups, and the partition of each row of each map. */
 final class ShuffleModel {
@@ -84,7 +84,8 @@ final class ShuffleModel {
       var labels = new BytesVectorBuilder();
       for (int id : batchIds) {
         int length = id % labelBytes.length;
-        labels.appendBytes(labelBytes, id / labelBytes.length % (labelBytes.length - length), length);
+        labels.appendBytes(
+            labelBytes, id / labelBytes.length % (labelBytes.length - length), length);
       }
       writer.writeBatch(
           new Batch(
@@ -100,14 +101,17 @@ final class ShuffleModel {
   int[][] listIds(int mapStart, int mapEnd) {
     IntStream.Builder[] ids = new IntStream.Builder[partitionCount];
     Arrays.setAll(ids, _ -> IntStream.builder());
-    IntStream.range(firstIds[mapStart], firstIds[mapEnd]).forEach(id -> ids[partitions[id]].add(id));
+    IntStream.range(firstIds[mapStart], firstIds[mapEnd])
+        .forEach(id -> ids[partitions[id]].add(id));
     return Arrays.stream(ids).map(builder -> builder.build().toArray()).toArray(int[][]::new);
   }
 
   /** Mixes uniform partitions, sparse ones whose sizes decay, and up to three frequent ones. */
   private IntSupplier createDistribution(SplittableRandom random) {
     int[] sparse =
-        IntStream.generate(() -> choosePartition(random)).limit(choose(random, 3, 40, 300, 3000)).toArray();
+        IntStream.generate(() -> choosePartition(random))
+            .limit(choose(random, 3, 40, 300, 3000))
+            .toArray();
     int uniformPermille = choose(random, 0, 0, 2, 500, 1000);
     int frequentPermille = choose(random, 0, 0, 300, 900);
     int exponent = choose(random, 1, 4);

@@ -3,6 +3,7 @@ package dev.waybill.worker.upload;
 import static dev.waybill.worker.upload.ShuffleModel.choose;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.waybill.common.io.ByteOutput;
 import dev.waybill.common.type.Type;
 import dev.waybill.common.vector.LongVector;
 import dev.waybill.metadata.LocationTable;
@@ -15,8 +16,11 @@ import dev.waybill.shuffle.ShuffleService;
 import dev.waybill.shuffle.output.FetchListener;
 import dev.waybill.shuffle.output.OutputSet;
 import dev.waybill.shuffle.output.OutputWriter;
+import dev.waybill.shuffle.page.Chunk;
+import dev.waybill.shuffle.page.ChunkRequest;
 import dev.waybill.shuffle.page.PartitionRange;
 import dev.waybill.shuffle.page.Projection;
+import dev.waybill.shuffle.read.ChunkSource;
 import dev.waybill.shuffle.read.ShuffleReader;
 import dev.waybill.shuffle.read.StagedInput;
 import dev.waybill.shuffle.run.DiskSpace;
@@ -24,19 +28,15 @@ import dev.waybill.shuffle.transport.ChannelSecurity;
 import dev.waybill.storage.store.ObjectStore;
 import dev.waybill.storage.store.ObjectStores;
 import java.io.IOException;
-import java.net.InetSocketAddress;
 import java.net.InetAddress;
-import java.util.concurrent.CompletableFuture;
-import dev.waybill.common.io.ByteOutput;
-import dev.waybill.shuffle.page.Chunk;
-import dev.waybill.shuffle.page.ChunkRequest;
-import dev.waybill.shuffle.read.ChunkSource;
+import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Timeout;
@@ -52,7 +52,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 @Timeout(120)
 class ShuffleModelTest {
   private static final int FIRST_SEED = Integer.getInteger("waybill.shuffle.first", 0);
-  private static final int SEED_COUNT = Integer.getInteger("waybill.shuffle.count", 16);
+  private static final int SEED_COUNT = Integer.getInteger("waybill.shuffle.count", 25);
   private static final StageId SHUFFLE_ID = new StageId(1);
   private static final int READS_PER_TABLE = 4;
   private static final int MAX_SLICE_COUNT = 150;
@@ -74,7 +74,8 @@ class ShuffleModelTest {
       return new PendingChunk() {
         @Override
         public Chunk awaitChunk(Runnable cancellationCheck) {
-          ByteOutput bytes = response.awaitChunk(cancellationCheck).encodeTrimmed(ShuffleModel.TYPES, _ -> null);
+          ByteOutput bytes =
+              response.awaitChunk(cancellationCheck).encodeTrimmed(ShuffleModel.TYPES, _ -> null);
           return new Chunk(bytes.getArray(), bytes.getSize());
         }
 
@@ -192,7 +193,9 @@ class ShuffleModelTest {
             choose(random, 1, range.end() - range.start()),
             choose(random, 0, 1 << 20));
     try (StagedInput copy =
-        workers.getFirst().stagePartitions(new StageId(2 + copyCount++), fetch, range.sliceWidth(), () -> {})) {
+        workers
+            .getFirst()
+            .stagePartitions(new StageId(2 + copyCount++), fetch, range.sliceWidth(), () -> {})) {
       for (PartitionRange part : List.of(range, chooseRange(range.start(), range.end()))) {
         verifySlices(copy.openReader(part, () -> {}), projection, part, idsByPartition, () -> {});
       }
@@ -218,10 +221,14 @@ class ShuffleModelTest {
           reader.readSlice(
               sliceIndex,
               batch ->
-                  Arrays.stream(((LongVector) batch.getColumn(idColumn)).values(), 0, batch.rowCount())
+                  Arrays.stream(
+                          ((LongVector) batch.getColumn(idColumn)).values(), 0, batch.rowCount())
                       .forEach(id -> ids.add((int) id)));
           int[] expectedIds =
-              Arrays.stream(idsByPartition, range.getSliceStart(sliceIndex), range.getSliceStart(sliceIndex + 1))
+              Arrays.stream(
+                      idsByPartition,
+                      range.getSliceStart(sliceIndex),
+                      range.getSliceStart(sliceIndex + 1))
                   .flatMapToInt(Arrays::stream)
                   .sorted()
                   .toArray();
@@ -237,7 +244,8 @@ class ShuffleModelTest {
     int[] bounds =
         random.nextInt(3) == 0
             ? new int[] {minStart, maxEnd - 1}
-            : IntStream.generate(() -> Math.clamp(model.choosePartition(random), minStart, maxEnd - 1))
+            : IntStream.generate(
+                    () -> Math.clamp(model.choosePartition(random), minStart, maxEnd - 1))
                 .limit(2)
                 .sorted()
                 .toArray();
@@ -254,7 +262,8 @@ class ShuffleModelTest {
     for (int start = 0, end; start < model.mapCount; start = end) {
       int maxEnd = start < splitMapIndex ? splitMapIndex : model.mapCount;
       end = random.nextBoolean() ? maxEnd : random.nextInt(start, maxEnd) + 1;
-      int[] mapIndexes = IntStream.range(start, end).filter(index -> holders[index].equals(entry)).toArray();
+      int[] mapIndexes =
+          IntStream.range(start, end).filter(index -> holders[index].equals(entry)).toArray();
       if (mapIndexes.length > 0 && random.nextInt(4) > 0) {
         int[] mapAttempts = Arrays.stream(mapIndexes).map(index -> attempts[index]).toArray();
         var outputs = OutputSet.of(entry.incarnation(), SHUFFLE_ID, mapIndexes, mapAttempts);
@@ -286,12 +295,18 @@ class ShuffleModelTest {
     int version = table == null ? 1 : table.getVersion() + 1;
     table =
         LocationTable.build(
-            SHUFFLE_ID, version, model.partitionCount, model.mapCount, index -> holders[index], index -> attempts[index]);
+            SHUFFLE_ID,
+            version,
+            model.partitionCount,
+            model.mapCount,
+            index -> holders[index],
+            index -> attempts[index]);
   }
 
   private WorkerEntry describeWorker(int index) {
     ShuffleService worker = workers.get(index);
-    return new WorkerEntry(index + 1, worker.getStore().getIncarnation(), HOST, worker.getPort(), 1);
+    return new WorkerEntry(
+        index + 1, worker.getStore().getIncarnation(), HOST, worker.getPort(), 1);
   }
 
   private void startWorker() throws IOException {
@@ -310,6 +325,11 @@ class ShuffleModelTest {
     var address = new InetSocketAddress(HOST, 0);
     var security = new ChannelSecurity(_ -> {}, _ -> {});
     workers.add(
-        new ShuffleService(new DiskSpace(List.of(data), Long.MAX_VALUE), limits, address, security, FetchListener.NONE));
+        new ShuffleService(
+            new DiskSpace(List.of(data), Long.MAX_VALUE),
+            limits,
+            address,
+            security,
+            FetchListener.NONE));
   }
 }
