@@ -61,7 +61,7 @@ Three more duplicates had one cause: the comparison took any difference of an in
 |---|---|
 | The file writes a directory after reading it | A table that the run writes later was already exempt. A directory was not, because its input name has format options and its written name has none. One function, `isTarget`, now relates the two, also for subdirectories |
 | An unread column is renamed or dropped | The history is followed through every `ALTER TABLE`. The rows differ only if a name now has another field id |
-| `VACUUM` expires the history of that maintenance (found while reading the code) | The input cannot be compared, so the retry is refused instead of appending |
+| `VACUUM` expires the history of that maintenance (found while reading the code) | The input cannot be compared, so the repetition is refused instead of appending, unless a rerun has stored its row digest |
 
 An input's id now has its snapshot, so another engine's compaction of a REST table is followed too. Other rewrites of equal rows, such as those of
 plain files, cannot be recognized without [reading the rows](row-digests.md).
@@ -99,6 +99,9 @@ The proofs were only a fifth of the code. The figure of 2,000 came from a review
 and the adopted contract keeps both. A reading of all remaining classes found one duplicate, the checks of actual and possible row changes; merging them saved 46 lines.
 Another 1,040 would have to remove behavior: the advance check, without which a refusal leaves a file half repeated, or the comparison, without which
 a retry cannot be told from late data.
+
+A second search for code that the contract made redundant measured its coverage: the tests of repeated runs, with 60 seeds of the model, execute 2,086 of the 2,157 executable lines
+of these classes. Each of the other 71 is a refusal, an error path, or a case of a removed user or an old format, and can be reached. Nothing was deleted, and [row digests](row-digests.md) then added to it.
 
 ## Cost
 

@@ -21,6 +21,8 @@ It also records one for a `CREATE` that a named write depends on, even if the re
 A query belongs to exactly one statement, so the digest query is a run of its own, with a plan that its parent supplies. That plan uses the parent's snapshots, and assumes the staging
 tables that a retry has yet to create. A later leader does not have it. It lets that run end, and starts another.
 
+The model of repeated runs found one defect: a statement that ended during its digest query canceled that, and so failed the advance check of all connected statements.
+
 If the query fails on a row that the write itself never reads, the digest is stored as unknown, and a retry with other files is refused instead of appending.
 
 **Cost.** Each write of a rerun scans its inputs once more, and so does a retry that finds other files. Other runs are unaffected. Each digest is an object of about 40 bytes, which is never deleted.

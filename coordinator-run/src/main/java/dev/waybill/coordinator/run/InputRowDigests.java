@@ -73,8 +73,9 @@ record InputRowDigests(RunContext context, QueryRunner queries, RunManager runs)
               .thenComposeAsync(plan -> runQuery(statement, plan), context.eventLoop())
               .thenCompose(summary ->
                   context.callStore(() -> context.planner().readRowDigests(summary, names)))
-              .exceptionally(
-                  failure -> handleFailure(statement, WaybillException.from(failure), names))
+              .exceptionallyAsync(
+                  failure -> handleFailure(statement, WaybillException.from(failure), names),
+                  context.eventLoop())
               .thenCompose(computed ->
                   context.callStore(() -> {
                     computed.forEach((name, digest) ->
@@ -101,10 +102,15 @@ record InputRowDigests(RunContext context, QueryRunner queries, RunManager runs)
         });
   }
 
-  /** The statement itself may never read a row on which the query fails, as below a LIMIT. */
+  /**
+   * The statement itself may never read a row on which the query fails, as below a LIMIT. One that
+   * has ended needs no digests.
+   */
   private static Map<String, String> handleFailure(
       ActiveStatement statement, WaybillException error, Set<String> names) {
-    if (error.getCode().isRetryable() || error.getCode() == ErrorCode.CANCELED) {
+    if (statement.isPlanningCanceled || statement.started.isDone()) {
+      return Map.of();
+    } else if (error.getCode().isRetryable() || error.getCode() == ErrorCode.CANCELED) {
       throw error;
     }
     LOGGER.warn("The inputs of {} have no row digests: {}", statement, error.getMessage());
