@@ -20,7 +20,8 @@ but then refuses the ordinary one, which the second column names.
 - **With `basePath`, the path `k=1` also read `k=01`,** because it became a condition on the partition value. The paths now filter the listing of the base
   directory, so types are also inferred from only their files. A union of one read per path was rejected: each would infer its own partition types. `SparkConnectTest`.
 - **The metrics of `observe` could describe other rows than the action,** because they were a statement with its own seed, time and snapshot. Both now read
-  one saved copy of the input, which every `observe` pays for (not measured). Computing the metrics within the action needs a plan with two results. `SparkConnectTest`.
+  one saved copy of the input, which every `observe` pays for (not measured). Computing the metrics within the action needs a plan with two results.
+  The copy also has the dropped columns and the file names that a later operator mentions. Saving every dropped column would copy a wide table for a narrow `select`. `SparkConnectTest`.
 - **`repair` lost the rows that a write had moved,** if another lost write had read the table before it and could not be restored, as when it only deleted rows.
   The table would need the earlier version for the reader and the later one for the write. The wrong guess was that the repair must choose: the later version
   has the earlier one in its history. It now restores the write if its source is gone, and names the version on which to execute the reader, whose repetition is refused.

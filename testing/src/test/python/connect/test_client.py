@@ -313,12 +313,26 @@ class CacheTest(SessionTestCase):
 
             self.assertEqual((len(tokens), max(tokens)), (row_count, observation.get["token"]))
 
-    def test_observe_keeps_join_keys_and_refuses_a_dropped_column(self):
+    def test_observe_keeps_join_keys_and_dropped_columns(self):
         left, right = self.spark.range(3).withColumn("size", F.col("id") * 2), self.spark.range(2)
         observed = left.join(right, "id", "left").drop("size").observe(Observation(), F.count("*"))
 
         self.assertCountEqual([row.id for row in observed.select(right["id"]).collect()], [0, 1, None])
-        self.assertRaisesRegex(UnsupportedOperationException, "After observe", observed.where("size > 0").collect)
+        self.assertEqual([row.id for row in observed.where("size > 0").orderBy(-left["size"]).collect()], [2, 1])
+        self.assertRaisesRegex(
+            UnsupportedOperationException, "After observe", observed.cache().where("size > 0").collect
+        )
+
+    def test_observe_keeps_the_file_names(self):
+        with tempfile.TemporaryDirectory() as directory:
+            self.spark.range(4).withColumn("day", F.col("id") % 2).write.partitionBy("day").parquet(directory + "/rows")
+            rows, observation = self.spark.read.parquet(directory + "/rows"), Observation()
+            columns = ["id", F.input_file_name(), F.expr("upper(input_file_name())"), "_metadata.file_name"]
+
+            actual = rows.observe(observation, F.count("*").alias("count")).where("id > 0").select(columns).collect()
+
+            self.assertCountEqual(actual, rows.where("id > 0").select(columns).collect())
+            self.assertEqual(observation.get, {"count": 4})
 
     def test_reads_the_cache_until_the_session_writes_its_source(self):
         other = open_session()

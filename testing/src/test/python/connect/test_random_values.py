@@ -28,14 +28,29 @@ class RandomValuesTest(SessionTestCase):
 
         self.assertEqual(sorted(row.key for part in parts for row in part.collect()), list(range(500)))
 
-    def test_refuses_a_draw_whose_input_gained_a_cache(self):
-        rows = self.spark.range(100)
-        first, second = rows.randomSplit([0.5, 0.5], seed=1)
-        self.assertEqual(first.count() + second.count(), 100)
+    def test_keeps_the_values_after_the_input_gains_a_cache(self):
+        with tempfile.TemporaryDirectory() as directory:
+            self.spark.range(20000).write.parquet(directory + "/rows")
+            for rows in [self.spark.range(20000).where("id >= 0"), self.spark.read.parquet(directory + "/rows")]:
+                first, second = rows.randomSplit([0.5, 0.5], seed=1)
+                numbered = rows.withColumn("number", F.monotonically_increasing_id())
+                first_ids, expected = [row.id for row in first.collect()], sorted(numbered.collect())
+
+                rows.cache().sample(0.5, seed=2).count()
+
+                self.assertEqual(sorted(first_ids + [row.id for row in second.collect()]), list(range(20000)))
+                self.assertEqual(sorted(numbered.collect()), expected)
+                rows.unpersist()
+                self.assertEqual(sorted(numbered.collect()), expected)
+
+    def test_refuses_a_draw_whose_input_gained_a_cache_of_other_rows(self):
+        rows = self.spark.sql("SELECT id, uuid() AS token FROM range(100)")
+        drawn = rows.sample(0.5, seed=1)
+        drawn.count()
 
         rows.cache()
 
-        self.assertRaisesRegex(UnsupportedOperationException, "random values", second.collect)
+        self.assertRaisesRegex(UnsupportedOperationException, "random values", drawn.collect)
 
     def test_keeps_the_values_after_the_input_loses_its_cache(self):
         with tempfile.TemporaryDirectory() as directory:
@@ -60,16 +75,15 @@ class RandomValuesTest(SessionTestCase):
 
         self.assertEqual(sorted(row.id for part in parts for row in part.collect()), list(range(100)))
 
-    def test_refuses_a_draw_in_sql_whose_view_gained_a_cache(self):
+    def test_keeps_the_values_of_sql_whose_view_gains_a_cache(self):
         self.spark.range(100).createTempView("numbers")
         drawn = self.spark.sql("SELECT id FROM numbers WHERE rand(1) < 0.5")
         sampled = self.spark.sql("SELECT id FROM numbers").sample(0.5, seed=1)
-        self.assertEqual([drawn.count(), sampled.count()], [len(drawn.collect()), len(sampled.collect())])
+        expected = [sorted(drawn.collect()), sorted(sampled.collect())]
 
         self.spark.catalog.cacheTable("numbers")
 
-        self.assertRaisesRegex(UnsupportedOperationException, "random values", drawn.collect)
-        self.assertRaisesRegex(UnsupportedOperationException, "random values", sampled.collect)
+        self.assertEqual([sorted(drawn.collect()), sorted(sampled.collect())], expected)
 
     def test_keeps_the_values_after_a_cache_below_an_aggregation_is_dropped(self):
         numbers = self.spark.range(100).cache()

@@ -208,7 +208,7 @@ record AggregateTranslator(Translation translation) {
               term.sql(), Lists.map(attributes, Attribute::column), term.columns()));
       outputs.addAll(attributes);
       if (isGroupingSetKey && item.aliases().isEmpty()) {
-        translation.getExpandedIds().addAll(Lists.map(attributes, Attribute::id));
+        translation.getExpandedAttributeIds().addAll(Lists.map(attributes, Attribute::id));
       }
       aliases.addAll(item.aliases().isEmpty() ? List.of() : attributes);
     }

@@ -1,14 +1,14 @@
 package dev.waybill.connect.relation;
 
-import static dev.waybill.sql.frontend.algebra.LogicalPlans.concatenate;
-
 import com.google.common.hash.Hashing;
 import dev.waybill.common.id.IdDigests;
 import dev.waybill.connect.session.CacheRecord;
 import dev.waybill.connect.session.CachedTables;
 import dev.waybill.connect.session.Session;
+import dev.waybill.connect.type.Refusals;
 import dev.waybill.connect.type.SqlText;
-import dev.waybill.sql.rewrite.Lists;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -28,7 +28,10 @@ public final class CacheTranslator {
   private final Translation translation;
   private final CachedTables tables;
   private final Set<String> cachedSources = new TreeSet<>();
+  private final List<Relation> enclosingOperators = new ArrayList<>();
+  private int enclosingCacheIndex;
   private long enclosingPlanId = -1;
+  private Map<Long, List<Runnable>> checksByBypassedId = Map.of();
 
   CacheTranslator(Translation translation) {
     this.translation = translation;
@@ -38,11 +41,16 @@ public final class CacheTranslator {
   /** Runs the {@code translator} of {@code relation}, whose cache, if any, encloses its inputs. */
   Frame translateInputs(Relation relation, Supplier<Frame> translator) {
     long previousPlanId = enclosingPlanId;
+    int previousIndex = enclosingCacheIndex;
     if (relation.getCommon().hasPlanId()
         && tables.findCache(relation.getCommon().getPlanId()).isPresent()) {
       enclosingPlanId = relation.getCommon().getPlanId();
+      enclosingCacheIndex = enclosingOperators.size();
     }
+    enclosingOperators.add(relation);
     Frame frame = translator.get();
+    enclosingOperators.removeLast();
+    enclosingCacheIndex = previousIndex;
     enclosingPlanId = previousPlanId;
     return frame;
   }
@@ -72,10 +80,11 @@ public final class CacheTranslator {
    */
   Frame applyCache(Frame frame, Relation relation, List<String> viewIds, boolean isAction) {
     Session session = translation.getRunner().getSession();
+    List<Runnable> bypassChecks = checksByBypassedId.get(frame.planId());
     if (frame.attributes().isEmpty()) {
       return frame;
     } else if (tables.findCache(frame.planId()).isEmpty()) {
-      return isAction && RandomDraws.hasReadCache(session, frame.planId())
+      return isAction && bypassChecks == null && RandomDraws.hasReadCache(session, frame.planId())
           ? saveRowsOnDraw(frame, computeQueryKey(frame, relation, viewIds))
           : frame;
     }
@@ -95,10 +104,17 @@ public final class CacheTranslator {
     if (cache.isEmpty()) {
       return frame;
     }
+    if (bypassChecks != null) {
+      // The draw may later become an item of the frame's block.
+      String query = formatSavedQuery(frame);
+      bypassChecks.add(() -> checkCachedRows(frame, query, cache.get().getTableName()));
+      return frame;
+    }
     cachedSources.addAll(cache.get().getSourcesList());
     QueryBlock block =
         createSavedBlock(frame, cache.get().getTableName(), cache.get().getNullabilityList());
-    block.setDrawListener(() -> RandomDraws.recordCacheRead(session, frame.planId()));
+    block.setDrawListener(
+        frame.planId(), () -> RandomDraws.recordCacheRead(session, frame.planId()));
     return frame.withBlock(block);
   }
 
@@ -108,36 +124,66 @@ public final class CacheTranslator {
    */
   private Frame saveRowsOnDraw(Frame frame, String queryKey) {
     QueryBlock block = translation.createBlock(QueryBlock.Kind.CLOSED, frame.block());
-    block.setDrawListener(() ->
-        setSavedRows(
-            block,
-            frame,
-            tables.saveObservedRows(
-                /* planId= */ -1, "drawn " + queryKey, formatSavedQuery(frame), cachedSources),
-            List.of()));
+    block.setDrawListener(
+        frame.planId(),
+        () ->
+            setSavedRows(
+                block,
+                frame,
+                tables.saveObservedRows(
+                    /* planId= */ -1, "drawn " + queryKey, formatSavedQuery(frame), cachedSources),
+                List.of()));
     return frame.withBlock(block);
   }
 
   /**
-   * Saves the rows of {@code frame}, so that the metrics of {@code observe} and the action read the
-   * same ones.
+   * Saves {@code rows}, which derive from {@code relation}, and returns a block that reads only
+   * them.
    */
-  Frame saveObservedRows(Frame frame, Relation relation, List<String> viewIds) {
-    List<Term> terms =
-        Lists.map(concatenate(frame.attributes(), frame.hidden()), Term::ofAttribute);
-    Frame rows =
-        translation.projectTerms(
-            translation.getSorter().retainFileOrder(frame),
-            terms.isEmpty() ? List.of(Term.compose("1", "1", List.of())) : terms);
+  QueryBlock saveObservedRows(Frame rows, Relation relation, List<String> viewIds) {
     String tableName =
         tables.saveObservedRows(
             enclosingPlanId,
-            computeQueryKey(frame, relation, viewIds),
+            computeQueryKey(rows, relation, viewIds),
             formatSavedQuery(rows),
             cachedSources);
-    return frame.withBlock(
-        createSavedBlock(rows, tableName, translation.describeNullability(rows))
-            .requireSavedRows());
+    return createSavedBlock(rows, tableName, translation.describeNullability(rows))
+        .requireSavedRows();
+  }
+
+  /** Returns the operators whose input is being translated, up to the nearest one with a cache. */
+  List<Relation> listEnclosingOperators() {
+    return List.copyOf(enclosingOperators.subList(enclosingCacheIndex, enclosingOperators.size()));
+  }
+
+  /**
+   * Runs {@code translator} without the caches of {@code planIds}. Adds a check to {@code checks}
+   * for each, which refuses the action unless that cache has the rows that its DataFrame has now.
+   */
+  Frame bypassCaches(Set<Long> planIds, List<Runnable> checks, Supplier<Frame> translator) {
+    Map<Long, List<Runnable>> previous = checksByBypassedId;
+    checksByBypassedId = new HashMap<>(previous);
+    planIds.forEach(planId -> checksByBypassedId.put(planId, checks));
+    Frame frame = translator.get();
+    checksByBypassedId = previous;
+    return frame;
+  }
+
+  private void checkCachedRows(Frame frame, String savedQuery, String tableName) {
+    String hash =
+        IntStream.range(0, frame.attributes().size())
+            .mapToObj(CacheTranslator::getSavedName)
+            .collect(
+                Collectors.joining(", ", "CAST(xxhash64(string(struct(", "))) AS DECIMAL(20, 0))"));
+    String query =
+        "SELECT coalesce(sum(hash) = 0, true) FROM (SELECT %1$s AS hash FROM (%2$s) UNION ALL SELECT -%1$s FROM %3$s)"
+            .formatted(hash, savedQuery, SqlText.quoteName(tableName));
+    if (!Boolean.TRUE.equals(
+        translation.getRunner().fetchRows(query).getFirst().getFirst().value())) {
+      throw Refusals.createUnsupported(
+          "This action would draw other random values than an earlier one. Call cache() before the first action."
+              + " Caching an input whose rows change, between two actions of one draw,");
+    }
   }
 
   /** Identifies the rows of {@code relation}, whose translation is {@code frame}. */

@@ -116,6 +116,9 @@ final class CallTranslator {
       // The default index of the pandas API.
       case "distributed_sequence_id/0" ->
           Term.compose("(" + FrameSorter.ORDINAL + " - 1L)", name + "()", List.of());
+      case "input_file_name/0" ->
+          ObservationTranslator.findFileValue(expressions.scope(), name + "()")
+              .orElseGet(() -> translateSpecialForm(operands));
       case "schema_of_json/2" -> throw Refusals.createUnsupported("schema_of_json with options");
       case "current_catalog/0" -> createConstantCall("spark_catalog", name);
       case "current_database/0", "current_schema/0" ->

@@ -187,12 +187,12 @@ record ColumnTranslator(Translation translation) {
             .filter(id -> !input.attributes().contains(id))
             .map(Attribute::id)
             .toList();
-    if (respelledIds.stream().anyMatch(translation.getExpandedIds()::contains)) {
+    if (respelledIds.stream().anyMatch(translation.getExpandedAttributeIds()::contains)) {
       outputs.replaceAll(
           id -> translation.createAlias(id, id.name()).withQualifier(id.qualifier()));
       respelledIds = Lists.map(outputs, Attribute::id);
     }
-    translation.getExpandedIds().addAll(respelledIds);
+    translation.getExpandedAttributeIds().addAll(respelledIds);
     List<List<String>> rows =
         Lists.map(values, value -> List.of(SqlText.quoteString(value.name()), value.sql()));
     outputs.addAll(
@@ -200,7 +200,7 @@ record ColumnTranslator(Translation translation) {
             rows, values, List.of(unpivot.getVariableColumnName(), unpivot.getValueColumnName())));
     outputs
         .subList(ids.size(), outputs.size())
-        .forEach(output -> translation.getExpandedIds().add(output.id()));
+        .forEach(output -> translation.getExpandedAttributeIds().add(output.id()));
     return projection.createFrame(outputs).withRole(Frame.Role.OPAQUE);
   }
 }

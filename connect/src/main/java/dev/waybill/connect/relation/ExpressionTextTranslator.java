@@ -118,7 +118,10 @@ final class ExpressionTextTranslator {
       case FunctionCallContext call -> {
         hasTimeWindow |= getName(call).matches("(session_)?window");
         operands.addAll(expressions.listImplicitOperands(getName(call)));
-        yield replacePythonCall(call);
+        yield replacePythonCall(call)
+            .or(() ->
+                ObservationTranslator.findFileValue(expressions.scope(), getName(call) + "()")
+                    .map(this::addOperand));
       }
       case QueryContext query -> Optional.of(translateSubquery(query));
       default -> Optional.empty();

@@ -149,7 +149,10 @@ record ExpressionTranslator(Translation translation, Scope scope) {
         .or(() ->
             Optional.of(name)
                 .filter(FILE_METADATA.asMatchPredicate())
-                .map(_ -> Term.compose(name, name, List.of()).withName(nameParts.getLast())))
+                .map(_ ->
+                    ObservationTranslator.findFileValue(scope, name)
+                        .orElse(Term.compose(name, name, List.of()))
+                        .withName(nameParts.getLast())))
         .orElseThrow(() -> scope.createUnresolvedError(nameParts));
   }
 

@@ -47,6 +47,14 @@ final class FrameSorter {
     this.translation = translation;
   }
 
+  int getRetainedCount() {
+    return retainedCount;
+  }
+
+  void setRetainedCount(int count) {
+    retainedCount = count;
+  }
+
   /** Returns whether the operator over {@code inputs} must produce Spark's order. */
   boolean retainsOrder(Frame... inputs) {
     return canRetainOrder(inputs) && retainedCount++ < MAX_RETAINED_COUNT;

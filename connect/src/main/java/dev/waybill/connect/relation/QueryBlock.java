@@ -68,6 +68,7 @@ final class QueryBlock {
   private boolean hasFewLocalRows;
   private boolean hasFixedInput;
   private boolean requiresSavedRows;
+  private long cachedPlanId = -1;
   private Runnable drawListener = () -> {};
 
   /** The FROM clause of a table with the rows of this block, and its names of their columns. */
@@ -205,8 +206,23 @@ final class QueryBlock {
         : 1;
   }
 
-  /** {@link #formatQuery} runs {@code listener} if a seeded draw reads the rows of this block. */
-  void setDrawListener(Runnable listener) {
+  /** Returns the DataFrames whose caches, present or former, provide the rows of this block. */
+  Set<Long> collectCachedPlanIds() {
+    return cachedPlanId >= 0
+        ? Set.of(cachedPlanId)
+        : savedNames.isEmpty()
+            ? listRowSources().stream()
+                .flatMap(input -> input.collectCachedPlanIds().stream())
+                .collect(Collectors.toSet())
+            : Set.of();
+  }
+
+  /**
+   * {@link #formatQuery} runs {@code listener} if a seeded draw reads the rows of this block, which
+   * is the cache of {@code planId}.
+   */
+  void setDrawListener(long planId, Runnable listener) {
+    cachedPlanId = planId;
     drawListener = listener;
   }
 
@@ -307,7 +323,7 @@ final class QueryBlock {
       return List.copyOf(savedNames.keySet());
     } else if (requiresSavedRows) {
       throw Refusals.createUnsupported(
-          "After observe, a filter or sort by a column that the observed DataFrame lacks");
+          "After observe and cache, a filter or sort by a column that the observed DataFrame lacks");
     }
     if (checksInputs && !inputChecks.isEmpty()) {
       listRowSources().forEach(QueryBlock::notifyDrawListeners);

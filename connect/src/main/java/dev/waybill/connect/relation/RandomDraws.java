@@ -4,16 +4,19 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.Hashing;
 import dev.waybill.connect.session.Session;
+import dev.waybill.connect.session.SessionRecord;
 import dev.waybill.connect.type.Refusals;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.regex.Pattern;
 import org.apache.spark.connect.proto.Relation;
 
 /**
  * The calls of seeded random functions in one operator. Their values depend on the columns that
  * reach them, and on whether the rows come from a cache. The session records both at the first
- * action, and refuses a later action in which they differ.
+ * action. A later action reads no further cache, and is refused if they still differ.
  */
 final class RandomDraws {
   private static final Pattern SEEDED_CALL =
@@ -37,16 +40,25 @@ final class RandomDraws {
   }
 
   /**
-   * Adds a check to each block that draws values for {@code relation}. The parts of a {@code
-   * randomSplit} share a record, because its key has only the input and the seed.
+   * Adds a check to each block that draws values for {@code relation}, which first runs {@code
+   * cacheChecks}. The parts of a {@code randomSplit} share a record, because its key has only the
+   * input and the seed.
+   *
+   * @return the DataFrames whose caches a draw would read, although its first action did not
    */
-  void addChecks(Translation translation, Relation relation, Frame frame, List<String> viewIds) {
+  Set<Long> addChecks(
+      Translation translation,
+      Relation relation,
+      Frame frame,
+      List<String> viewIds,
+      List<Runnable> cacheChecks) {
     if (relation.hasSql()) {
       addCalls(frame.block(), relation.getSql().getQuery());
     }
     Input input =
         relation.hasSql() || inputs.isEmpty() ? new Input(relation, frame) : inputs.getFirst();
     Session session = translation.getRunner().getSession();
+    Set<Long> laterCacheIds = new HashSet<>();
     for (Draw draw : draws) {
       // A call in the text of a subquery has no implicit operands, and has its own check.
       if (relation.hasSql() || draw.block().usesColumns(input.frame().getColumns())) {
@@ -56,10 +68,21 @@ final class RandomDraws {
                     + relation.getRelTypeCase()
                     + (relation.getSample().getDeterministicOrder() ? "split" : "")
                     + draw.call());
+        Set<Long> cacheIds = draw.block().collectCachedPlanIds();
+        SessionRecord record = session.getRecord();
+        cacheIds.stream()
+            .filter(planId ->
+                record.containsDrawInputs(key)
+                    && !record.containsDrawInputs(computeCacheKey(key, planId)))
+            .forEach(laterCacheIds::add);
         draw.block()
-            .addInputCheck(description -> checkInput(session, key, computeHash(description)));
+            .addInputCheck(description -> {
+              cacheChecks.forEach(Runnable::run);
+              checkInput(session, key, computeHash(description), cacheIds);
+            });
       }
     }
+    return laterCacheIds;
   }
 
   /** Returns whether a draw has read a cache of the DataFrame {@code planId}. */
@@ -77,16 +100,24 @@ final class RandomDraws {
     return computeHash("cache " + planId);
   }
 
-  private static void checkInput(Session session, long key, long inputHash) {
+  private static long computeCacheKey(long drawKey, long planId) {
+    return computeHash(drawKey + " cache " + planId);
+  }
+
+  private static void checkInput(Session session, long key, long inputHash, Set<Long> cacheIds) {
     if (!session.getRecord().containsDrawInputs(key)) {
-      session.updateRecord(
-          record -> record.putDrawInputs(key, record.getDrawInputsOrDefault(key, inputHash)));
+      session.updateRecord(record -> {
+        if (!record.containsDrawInputs(key)) {
+          record.putDrawInputs(key, inputHash);
+          cacheIds.forEach(planId -> record.putDrawInputs(computeCacheKey(key, planId), 0));
+        }
+      });
     }
     if (session.getRecord().getDrawInputsOrThrow(key) != inputHash) {
       throw Refusals.createUnsupported(
           "This action could draw other random values than an earlier one with the same input and seed."
-              + " Call checkpoint() on the input, or cache() before the first action."
-              + " Caching the input, or reading other dropped columns of it, between actions");
+              + " Call checkpoint() on the input."
+              + " Reading other dropped columns of the input than the first action");
     }
   }
 

@@ -10,7 +10,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
-import org.apache.spark.connect.proto.CollectMetrics;
 import org.apache.spark.connect.proto.Deduplicate;
 import org.apache.spark.connect.proto.Filter;
 import org.apache.spark.connect.proto.Relation;
@@ -97,7 +96,8 @@ record RelationTranslator(Translation translation) {
       case GROUP_MAP -> new PythonTranslator(translation).translateGroupMap(relation.getGroupMap());
       case CO_GROUP_MAP ->
           new PythonTranslator(translation).translateCoGroupMap(relation.getCoGroupMap());
-      case COLLECT_METRICS -> translateObservation(relation.getCollectMetrics());
+      case COLLECT_METRICS ->
+          new ObservationTranslator(translation).translateObservation(relation.getCollectMetrics());
       // As in Spark, it has no effect on a batch.
       case WITH_WATERMARK -> skipOperator(relation.getWithWatermark().getInput());
       case HINT -> skipOperator(relation.getHint().getInput());
@@ -149,28 +149,6 @@ record RelationTranslator(Translation translation) {
         Lists.map(sort.getOrderList(), order -> FrameSorter.Key.ofOrder(expressions, order));
     return input.derive(
         translation.getSorter().sortStably(input, keys).block(), input.attributes());
-  }
-
-  private Frame translateObservation(CollectMetrics observation) {
-    int viewCount = translation.getViews().getExpandedIds().size();
-    Frame input = skipOperator(observation.getInput());
-    if (translation.isAction()) {
-      List<String> viewIds = translation.getViews().getExpandedIds();
-      input =
-          translation
-              .getCaches()
-              .saveObservedRows(
-                  input, observation.getInput(), viewIds.subList(viewCount, viewIds.size()));
-    }
-    Frame metrics =
-        new AggregateTranslator(translation).aggregateAllRows(input, observation.getMetricsList());
-    if (translation.isAction()) {
-      translation
-          .getRunner()
-          .getObservations()
-          .computeMetrics(observation.getName(), metrics.formatNamedQuery());
-    }
-    return input;
   }
 
   private Frame translateTail(Tail tail) {

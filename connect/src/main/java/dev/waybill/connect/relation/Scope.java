@@ -67,6 +67,11 @@ record Scope(
     return inputs.stream().flatMap(input -> input.attributes().stream()).toList();
   }
 
+  /** For a filter or sort, returns the attributes of its input and those dropped before it. */
+  List<Attribute> listVisibleAttributes() {
+    return streamVisibleFrames().flatMap(frame -> frame.attributes().stream()).toList();
+  }
+
   List<Attribute> getHidden() {
     return inputs.stream().flatMap(input -> input.hidden().stream()).toList();
   }

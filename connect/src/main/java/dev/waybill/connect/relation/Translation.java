@@ -53,7 +53,7 @@ public final class Translation {
   private final List<QueryBlock.Item> precomputedItems = new ArrayList<>();
 
   /** The attributes that grouping sets or {@code unpivot} have produced. */
-  private final Set<Integer> expandedIds = new HashSet<>();
+  private final Set<Integer> expandedAttributeIds = new HashSet<>();
 
   private final ViewResolver views;
   private final CacheTranslator caches;
@@ -94,6 +94,21 @@ public final class Translation {
 
   public Frame translateRelation(Relation relation) {
     int viewCount = views.getExpandedIds().size();
+    Frame frame = translateOperator(relation, new ArrayList<>());
+    List<String> viewIds = views.getExpandedIds().subList(viewCount, views.getExpandedIds().size());
+    Frame result =
+        relation.getCommon().hasPlanId()
+            ? caches.applyCache(
+                frame.withPlanId(relation.getCommon().getPlanId()), relation, viewIds, isAction)
+            : frame.withPlanId(-1);
+    draws.addInput(relation, result);
+    return result;
+  }
+
+  /** Starts again without a cache that the operator's random values must not read. */
+  private Frame translateOperator(Relation relation, List<Runnable> cacheChecks) {
+    int viewCount = views.getExpandedIds().size();
+    int retainedCount = sorter.getRetainedCount();
     IndirectReads readsOfParent = indirectReads;
     var reads = new IndirectReads();
     indirectReads = reads;
@@ -104,19 +119,18 @@ public final class Translation {
             caches.translateInputs(
                 relation, () -> new RelationTranslator(this).translateRelation(relation)));
     List<String> viewIds = views.getExpandedIds().subList(viewCount, views.getExpandedIds().size());
-    if (isAction) {
-      draws.addChecks(this, relation, frame, viewIds);
-    }
+    Set<Long> laterCacheIds =
+        isAction ? draws.addChecks(this, relation, frame, viewIds, cacheChecks) : Set.of();
     draws = drawsOfParent;
     indirectReads = readsOfParent;
     sorter.setWindowKeys(List.of());
-    Frame result =
-        relation.getCommon().hasPlanId()
-            ? caches.applyCache(
-                frame.withPlanId(relation.getCommon().getPlanId()), relation, viewIds, isAction)
-            : frame.withPlanId(-1);
-    draws.addInput(relation, result);
-    return result;
+    if (laterCacheIds.isEmpty()) {
+      return frame;
+    }
+    viewIds.clear();
+    sorter.setRetainedCount(retainedCount);
+    return caches.bypassCaches(
+        laterCacheIds, cacheChecks, () -> translateOperator(relation, cacheChecks));
   }
 
   /** Returns the schema, after the binder has validated the whole plan. */
@@ -163,8 +177,8 @@ public final class Translation {
     return views;
   }
 
-  Set<Integer> getExpandedIds() {
-    return expandedIds;
+  Set<Integer> getExpandedAttributeIds() {
+    return expandedAttributeIds;
   }
 
   FrameSorter getSorter() {

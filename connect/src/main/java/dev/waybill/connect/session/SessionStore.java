@@ -24,7 +24,7 @@ import org.slf4j.LoggerFactory;
  * directory of a session derives from its principal, so no other principal can name it.
  */
 public final class SessionStore {
-  static final int FORMAT_VERSION = 2;
+  static final int FORMAT_VERSION = 3;
 
   private static final Logger LOGGER = LoggerFactory.getLogger(SessionStore.class);
   private static final String RECORD_NAME = "/session";

@@ -9,6 +9,7 @@ import dev.waybill.function.spark.library.RandomSequence;
 import dev.waybill.function.window.WindowFunctions;
 import dev.waybill.plan.expression.Column;
 import dev.waybill.plan.expression.Expression;
+import dev.waybill.sql.frontend.nullability.Nullability;
 import dev.waybill.sql.frontend.parser.SqlException;
 import dev.waybill.sql.frontend.parser.SqlParser.ArgumentContext;
 import dev.waybill.sql.frontend.parser.SqlParser.ExpressionContext;
@@ -161,11 +162,13 @@ final class InlinedCalls {
       throw SqlException.createUnsupported(
           syntax, "_metadata, other than _metadata.file_path and _metadata.file_name,");
     }
-    return Optional.of(
+    Expression value =
         bindTemplate(
             binder,
             template,
-            Map.of("uri", deferValue(binder, syntax, new DeferredValue.FileUri()))));
+            Map.of("uri", deferValue(binder, syntax, new DeferredValue.FileUri())));
+    binder.getState().getNullability().recordValue(value, () -> Nullability.REQUIRED);
+    return Optional.of(value);
   }
 
   private Optional<Expression> bindCall() {
