@@ -80,6 +80,7 @@ decision may have replaced the mechanism. The [manual](../README.md#manual) desc
 - [Exact sums](exact-sums.md)
 - [Processor time of operators on buckets](worker-cpu.md)
 - [SIMD kernels](simd.md)
+- [The TPC queries that were slower than DuckDB's](tpc-losses.md)
 
 ## Files and tables
 

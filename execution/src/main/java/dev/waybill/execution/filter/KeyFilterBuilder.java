@@ -84,10 +84,20 @@ public final class KeyFilterBuilder {
     if (hasAllKeys
         && wordCount <= MAX_WORD_COUNT
         && filterReservation.tryResize(wordCount * Long.BYTES)) {
-      keys =
-          isDense ? new KeySet.Bitmap(minimum, (int) wordCount) : new KeySet.Bloom((int) wordCount);
-      chunks.forEach(keys::addValues);
+      keys = isDense ? createBitmap((int) wordCount) : createBloomFilter((int) wordCount);
     }
     return new KeyFilter(type, minimum, maximum, keys, filterReservation);
+  }
+
+  private KeySet createBitmap(int wordCount) {
+    var bitmap = new KeySet.Bitmap(minimum, wordCount);
+    chunks.forEach(bitmap::addValues);
+    return keyCount > maximum - minimum ? bitmap.simplifyToRange(maximum) : bitmap;
+  }
+
+  private KeySet createBloomFilter(int wordCount) {
+    var bloom = new KeySet.Bloom(wordCount);
+    chunks.forEach(bloom::addValues);
+    return bloom;
   }
 }

@@ -3,18 +3,33 @@ package dev.waybill.execution.filter;
 import dev.waybill.common.math.Hashes;
 import dev.waybill.common.simd.Simd;
 import dev.waybill.common.simd.SimdKeySets;
+import dev.waybill.common.simd.SimdSelections;
 import dev.waybill.common.vector.Selections;
+import java.util.Arrays;
 
 /** A superset of a set of 64-bit values. Lookups are thread-safe. */
 sealed interface KeySet {
-  void addValues(long[] values);
-
   /**
    * Writes the rows whose value may be present to {@code rows}, and returns their count. The random
    * loads have a loop of their own, so that their cache misses overlap and the other loops are
    * vectorized.
    */
   int selectRows(long[] values, int rowCount, long[] scratch, int[] rows);
+
+  /** All values from {@code minimum} to {@code minimum + span}, such as the days of a period. */
+  record Range(long minimum, long span) implements KeySet {
+    @Override
+    public int selectRows(long[] values, int rowCount, long[] scratch, int[] rows) {
+      int start = Simd.countKernelRows(rowCount);
+      int count = start == 0 ? 0 : SimdSelections.selectRange(values, start, minimum, span, rows);
+      for (int row = start; row < rowCount; row++) {
+        long offset = values[row] - minimum;
+        rows[count] = row;
+        count += (int) (~(offset | (span - offset)) >>> 63);
+      }
+      return count;
+    }
+  }
 
   /** One bit per value from {@code minimum}. */
   final class Bitmap implements KeySet {
@@ -27,12 +42,20 @@ sealed interface KeySet {
       this.words = new long[wordCount + 1];
     }
 
-    @Override
-    public void addValues(long[] values) {
+    void addValues(long[] values) {
       for (long value : values) {
         long bitIndex = value - minimum;
         words[(int) (bitIndex >>> 6)] |= 1L << bitIndex;
       }
+    }
+
+    /**
+     * Returns an equal set without memory accesses if this one has no gap up to {@code maximum}.
+     */
+    KeySet simplifyToRange(long maximum) {
+      return Arrays.stream(words).map(Long::bitCount).sum() - 1 == maximum - minimum
+          ? new Range(minimum, maximum - minimum)
+          : this;
     }
 
     @Override
@@ -72,8 +95,7 @@ sealed interface KeySet {
       this.words = new long[Math.ceilDiv(wordCount, WORDS_PER_LINE) * WORDS_PER_LINE];
     }
 
-    @Override
-    public void addValues(long[] values) {
+    void addValues(long[] values) {
       for (long value : values) {
         words[computeWordIndex(value, words.length)] |= getMask(value);
       }

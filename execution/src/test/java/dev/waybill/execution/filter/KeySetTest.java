@@ -8,6 +8,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -33,6 +34,28 @@ class KeySetTest {
       bitmap.addValues(keys);
 
       assertThat(selectRows(bitmap, values)).isEqualTo(findPresentRows(keys, values));
+    }
+  }
+
+  @Test
+  void simplifiesOnlyBitmapsWithoutGaps() {
+    for (long minimum : new long[] {Long.MIN_VALUE, -33, Long.MAX_VALUE - 128}) {
+      for (long gapOffset : new long[] {-1, 1, 64, 127}) {
+        long[] keys =
+            LongStream.rangeClosed(0, 128)
+                .filter(i -> i != gapOffset)
+                .map(i -> minimum + i)
+                .toArray();
+        long[] values = random.longs(ROW_COUNT, -50, 200).map(value -> minimum + value).toArray();
+        values[ROW_COUNT - 1] = minimum + Long.MIN_VALUE;
+        var bitmap = new KeySet.Bitmap(minimum, 3);
+        bitmap.addValues(keys);
+
+        KeySet simplified = bitmap.simplifyToRange(minimum + 128);
+
+        assertThat(simplified instanceof KeySet.Range).isEqualTo(gapOffset < 0);
+        assertThat(selectRows(simplified, values)).isEqualTo(findPresentRows(keys, values));
+      }
     }
   }
 

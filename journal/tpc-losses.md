@@ -1,0 +1,61 @@
+# The TPC queries that were slower than DuckDB's
+
+## Problem
+
+At scale 100 on 32 cores, TPC-H 1, 4, 10 and 22 and TPC-DS 1, 4, 10, 11, 38, 39a, 72 and 87 took over a second and lost to DuckDB 2.0. I expected bad plans in all of them.
+Five had one. For the others the cause was their position: the files run in lexical order on new processes, so 1, 10 and 11 are the first queries.
+
+## Causes
+
+One run each on a quiet host, of these queries alone, in seconds. *Plans and decoding* is this entry without the last section's changes, the join estimate and the ranges.
+*Repeated* is the same query again in that cluster.
+
+| Query | DuckDB | Before | Plans and decoding | Repeated | Cause |
+|---|---|---|---|---|---|
+| TPC-H 1 | 1.67 | 2.85 | 2.88 | 1.28 | 0.9 s until a new cluster starts its first stage, and compilation |
+| TPC-H 10 | 2.08 | 4.63 | 4.35 | 1.66 | Compilation: one stage took 22.6 CPU-seconds, and 0.8 when repeated |
+| TPC-H 22 | 0.58 | 1.46 | 1.21 | | Probably compilation: 14.9 CPU-seconds for an anti join of 19 million rows |
+| TPC-H 4 | 1.25 | 1.51 | 1.42 | | The same, and 0.3 s in which one thread per worker builds a runtime filter |
+| TPC-DS 1 | 0.36 | 2.36 | 2.32 | 0.20 | As TPC-H 1 |
+| TPC-DS 10 | 0.37 | 1.08 | 0.94 | 0.37 | Compilation, and sampling new columns |
+| TPC-DS 11 | 1.23 | 3.39 | 2.55 | 1.20 | Compilation; each fact table is scanned once per year |
+| TPC-DS 4 | 1.99 | 2.37 | 2.32 | | The same scans |
+| TPC-DS 38, 87 | 0.84, 1.11 | 1.94, 1.71 | 0.83, 0.54 | | Adjacent duplicates were shuffled twice |
+| TPC-DS 39a | 0.32 | 1.31 | 0.66 | | Ten state columns per row, and unlimited precision per group |
+| TPC-DS 72 | 1.95 | 3.64 | 3.61 | | A join that was estimated 40 times too small wrote 558 million rows |
+| TPC-DS 67 | 10.33 | 10.89 | 5.13 | | A rollup shuffled five copies of each row |
+
+## Plans
+
+Task CPU-seconds at scale 10, with both builds running at the same time on a busy host. One pair; unchanged queries differ by up to 10%. The new build also has the next section's decoding.
+
+| Change | Query | Before | After |
+|---|---|---|---|
+| A partial aggregate with single-column states runs before a join's shuffle, whatever the estimates say | 38, 87 | 2.44, 1.94 | 0.87, 0.90 |
+| | 11 | 5.61 | 4.41 |
+| Variances with many groups shuffle their arguments, and sums of integers skip `ExactNumber`; not isolated | 39a, 39b | 2.59, 2.18 | 0.92, 0.71 |
+| One shuffle before the expansion, by the keys of the large grouping sets | 67 | 11.79 | 7.79 |
+| All changes | All 103 | 124.3 | 105.6 |
+| | 51, the largest loss, whose cause I did not find | 1.88 | 2.37 |
+| | The night at scale 8 | 139.8 | 139.8 |
+
+All results were equal. The first change is speculative: the lines of an order are adjacent and share their customer and date, which no statistic records. A statistic of run lengths would
+change the format of logged plans, while an aggregate that bypasses itself looks up at most a sixteenth of the later rows. The rollup's shuffle is speculative too, because the estimates took 200 years for one.
+
+Two changes address TPC-DS 72, and only the final table measures them. The estimator assumed that the 365 selected days were a random part of the calendar, because the inventory has only 261 distinct dates; it now
+uses the range of those dates. And a broadcast of millions of rows, which one thread per worker builds, was compared with shuffling the whole probe input instead of what its runtime filter leaves.
+
+## Decoding
+
+In TPC-DS, runs of dictionary ids and the 4.5% NULLs of each column were 15% of the tasks' samples. Both cost a mispredicted branch per run. `RleDecoder` now stores 16 values per short run whatever its length,
+and AVX-512 expands values around their NULLs. In consecutive runs on a busy host, the tasks of TPC-DS at scale 10 took 118.7 CPU-seconds before and 99.6 after. That overstates the gain: a third run, with some of the plan changes too, took 103.4.
+
+A runtime filter whose keys have no gap, such as the days of a year, is now a comparison instead of a bitmap. Runtime filters fell from 4.7 to 3.6% of the samples in 44 queries (one simultaneous pair).
+
+**Snappy with AVX-512 lost.** Three rounds of pointer doubling over a 64-byte window locate eight pairs of a literal and a copy, and a scalar loop executes them. Nanoseconds per value on five pages of 64-bit keys and prices:
+
+| The scalar loop | 64 values parsed, then executed | Eight values at a time |
+|---|---|---|
+| 3.9 to 4.5 | 4.2 to 5.6 | 7.2 to 8.2 |
+
+One pair in 50 has another form and ends the vector loop, and the Vector API cannot gather words from a byte array.
