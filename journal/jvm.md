@@ -127,6 +127,21 @@ branches, and again for the night's. The JVM's delays for methods that were cold
 `MaxInlineLevel=5`, `InlineSmallCode=700` with `MaxInlineSize=25`, and fewer loop transformations each moved up to 1 s from the compilers to the tasks.
 `ObjectAlignmentInBytes=64`, which gives all arrays the same alignment, changed nothing (217.4 against 217.2).
 
+### Large workers
+
+The thresholds above were tuned on two threads. Profiled code increments counters that all threads share, and on 16 threads one stage took 22.6 CPU-seconds in its first query and 0.8 in the second.
+Workers of 8 or more threads therefore use the JDK's thresholds again, except for the minimum of calls. That limit of 8 was not measured.
+The first queries of a new cluster, two workers of 16 threads on a quiet host, at scale 100; one run each:
+
+| Variant | TPC-H 1 and 10: seconds | Task CPU | Compiler CPU | TPC-DS 1, 10 and 11: seconds | Task CPU | Compiler CPU |
+|---|---|---|---|---|---|---|
+| The small workers' thresholds | 2.88, 4.35 | 125 | | 2.32, 0.94, 2.45 | 65 | 16 |
+| The same, replaying the training's profiles | 2.91, 4.81 | 132 | 13 | 2.33, 1.08, 2.49 | 69 | 17 |
+| The same, with a young generation of 512 MiB | 3.06, 5.42 | 147 | 14 | 2.13, 0.94, 2.61 | 62 | 17 |
+| **The JDK's thresholds (adopted)** | 2.88, 3.38 | 84 | 21 | 1.86, 0.90, 2.23 | 46 | 29 |
+
+Still lower thresholds were not measured.
+
 ### Collector
 
 A night allocates about 90 GB, mostly arrays that live as long as their task. The adaptive policy shrank eden to

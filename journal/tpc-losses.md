@@ -7,7 +7,7 @@ Five had one. For the others the cause was their position: the files run in lexi
 
 ## Causes
 
-One run each on a quiet host, of these queries alone, in seconds. *Plans and decoding* is this entry without the last section's changes, the join estimate and the ranges.
+One run each on a quiet host, of these queries alone, in seconds. *Plans and decoding* is the next two sections, without the join estimate and the filters as ranges.
 *Repeated* is the same query again in that cluster.
 
 | Query | DuckDB | Before | Plans and decoding | Repeated | Cause |
@@ -59,3 +59,8 @@ A runtime filter whose keys have no gap, such as the days of a year, is now a co
 | 3.9 to 4.5 | 4.2 to 5.6 | 7.2 to 8.2 |
 
 One pair in 50 has another form and ends the vector loop, and the Vector API cannot gather words from a byte array.
+
+## A new cluster
+
+[Earlier compilation](jvm.md#large-workers) took a third off the CPU time of the first queries. Sampling all columns of a run at its start, as for remote tables, changed nothing measurable:
+the first stages of 27 queries started after a total of 4.7 and 5.3 s instead of 5.8 and 5.3, and the first query took 4.5 and 5.3 s instead of 4.2 and 3.2 (a busy host).
