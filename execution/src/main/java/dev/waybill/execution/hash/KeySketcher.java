@@ -24,14 +24,21 @@ public final class KeySketcher {
   }
 
   public void addBatch(Batch batch) {
-    hashersByColumnIndex.forEach((index, hasher) ->
-        sketches.addHashes(
-            index,
-            hasher.hashRows(new Vector[] {batch.getColumn(index)}, batch.rowCount()),
-            batch.rowCount()));
+    hashersByColumnIndex.forEach((index, hasher) -> {
+      long[] hashes = hasher.hashRows(new Vector[] {batch.getColumn(index)}, batch.rowCount());
+      mixLowBits(hashes, batch.rowCount());
+      sketches.addHashes(index, hashes, batch.rowCount());
+    });
   }
 
   public byte[] encodeSketches() {
     return sketches.encodeSketches();
+  }
+
+  /** Only the high bits of a row's hash are uniform, but the low ones select a register. */
+  private static void mixLowBits(long[] hashes, int count) {
+    for (int row = 0; row < count; row++) {
+      hashes[row] ^= hashes[row] >>> Integer.SIZE;
+    }
   }
 }
