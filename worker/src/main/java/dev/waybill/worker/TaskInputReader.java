@@ -1,7 +1,5 @@
 package dev.waybill.worker;
 
-import static dev.waybill.shuffle.read.ReaderFactory.MIN_CHUNK_BYTES;
-
 import dev.waybill.common.memory.MemoryPool;
 import dev.waybill.common.memory.MemoryReservation;
 import dev.waybill.common.type.Type;
@@ -29,18 +27,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads the shuffle inputs of one attempt. Closing it releases its share of the staged inputs. */
 final class TaskInputReader implements AutoCloseable {
-
-  private static final long MAX_CHUNK_BYTES = 8 << 20;
-  private static final long MAX_WINDOW_BYTES = 128 << 20;
-
-  /** A window takes at most a third of the memory that is available to the task. */
-  private static final int OPERATOR_HEADROOM_FACTOR = 3;
-
-  /**
-   * Larger chunks take at most a quarter of a slot's share. The memory that is available when a
-   * task starts also belongs to the operators of the other slots, which would spill.
-   */
-  private static final int SLOT_SHARE_DIVISOR = 4;
 
   /** The bytes of a reader that {@code isLocalCopy} were counted when the copy was fetched. */
   private record InputReader(ShuffleReader slices, boolean isLocalCopy) {
@@ -223,36 +209,28 @@ final class TaskInputReader implements AutoCloseable {
         /* isLocalCopy= */ true);
   }
 
-  /**
-   * Returns a reader of the sources, or null if memory does not suffice for two chunks of each. A
-   * chunk has a piece of each run of its source, and each piece costs a read, so chunks are as
-   * large as memory permits.
-   */
+  /** Returns a reader of the sources, or null if memory does not suffice for two chunks of each. */
   private @Nullable ShuffleReader tryOpenDirectReader(
       RangeFetch fetch, PartitionRange range, MemoryPool pool, Runnable cancellationCheck) {
     if (range.getSliceCount() == 1) {
       return shuffle.openReader(fetch, cancellationCheck);
     }
-    long chunkCount = 2L * fetch.input().sources().size();
     var pattern =
         new ReadPattern(fetch.meanWidth(), Math.min(range.sliceWidth(), fetch.meanWidth()));
     MemoryReservation reservation = resources.addResource(pool.createReservation());
-    for (long chunkBytes =
-            Long.highestOneBit(
-                2 * Math.clamp(fetch.sourceBytes(), MIN_CHUNK_BYTES / 2, MAX_CHUNK_BYTES / 2));
-        chunkBytes >= MIN_CHUNK_BYTES;
-        chunkBytes /= 2) {
-      long extraBytes = Math.max(0, chunkCount * chunkBytes - shuffle.getFetchWindowBytes());
-      if (extraBytes == 0
-          || (extraBytes <= MAX_WINDOW_BYTES
-              && (chunkBytes == MIN_CHUNK_BYTES
-                  || extraBytes <= pool.getSlotShareBytes() / SLOT_SHARE_DIVISOR)
-              && reservation.tryResize(OPERATOR_HEADROOM_FACTOR * extraBytes))) {
-        reservation.forceResize(extraBytes);
-        return shuffle.openReader(
-            fetch.input(), fetch.projection(), range, pattern, extraBytes, cancellationCheck);
-      }
-    }
-    return null;
+    return FetchWindows.tryReserveWindow(
+            pool,
+            reservation,
+            fetch.input().sources().size(),
+            fetch.sourceBytes(),
+            shuffle.getFetchWindowBytes())
+        ? shuffle.openReader(
+            fetch.input(),
+            fetch.projection(),
+            range,
+            pattern,
+            reservation.getBytes(),
+            cancellationCheck)
+        : null;
   }
 }

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.waybill.coordinator.cluster.Metric;
 import dev.waybill.coordinator.cluster.WorkerInfo;
+import dev.waybill.coordinator.scheduler.Scheduler;
+import dev.waybill.coordinator.scheduler.SchedulerInvariants;
 import dev.waybill.coordinator.scheduler.context.SchedulerOptions;
 import dev.waybill.coordinator.simulation.SyntheticQuery.Volume;
 import java.time.Duration;
@@ -94,6 +96,23 @@ class SuspicionTest {
     assertThat(cluster.getWorkers().stream().mapToInt(worker -> worker.probeCount).sum())
         .isLessThanOrEqualTo(32 * 100);
     cluster.awaitSuccess(client);
+  }
+
+  @Test
+  void searchesTheOutputsOfASuspectOncePerTickForAllWaitingReaders() {
+    var cluster = SimulatedCluster.start(LONG_WORKER_TIMEOUT, 100, 1);
+    cluster.checksSchedulerState = false;
+    submitAndSealFirstStage(cluster, 400);
+    cluster.getWorker("worker-1").process.pause(60_000);
+    cluster.events.runFor(3500);
+    Scheduler scheduler = cluster.findLeader().getScheduler();
+    long initialCount = SchedulerInvariants.countOutputScans(scheduler);
+    int tickCount = 30;
+
+    cluster.events.runFor(tickCount * Scheduler.TICK_MILLIS);
+
+    assertThat(SchedulerInvariants.countOutputScans(scheduler) - initialCount)
+        .isBetween(1L, 2L * tickCount);
   }
 
   /** The client compares each result with the reference value. */

@@ -59,6 +59,7 @@ public final class StageOutputs {
   private final UploadedObjects objects = new UploadedObjects();
 
   private int taskCount;
+  private long scanCount;
   private int outputCount;
   private @Nullable PublishedTable publishedTable;
   private boolean isPublished;
@@ -326,6 +327,7 @@ public final class StageOutputs {
   }
 
   public IntStream findOutputsOn(IntPredicate isSelectedWorkerId) {
+    scanCount++;
     return IntStream.range(0, writers.length)
         .filter(
             index -> writers[index] != null && isSelectedWorkerId.test(writers[index].workerId()));
@@ -333,7 +335,13 @@ public final class StageOutputs {
 
   /** Returns the worker id of each output. */
   public IntStream streamHolderIds() {
+    scanCount++;
     return Arrays.stream(writers).filter(Objects::nonNull).mapToInt(WorkerEntry::workerId);
+  }
+
+  /** Returns how often all outputs were searched, which must not happen once per message. */
+  public long getScanCount() {
+    return scanCount;
   }
 
   /** Returns whether version {@code tableVersion} contained the task's current output. */
