@@ -20,7 +20,7 @@ class LaggingWorkerTest {
       SimulatedCluster.start(SchedulerOptions.of(32, Duration.ofSeconds(10), null), 0, 1);
 
   @ParameterizedTest
-  @CsvSource({"32, 1, 5, 1", "32, 6, 5, 2", "32, 1, 2, 0", "8, 1, 5, 0"})
+  @CsvSource({"64, 1, 5, 1", "64, 6, 5, 4", "64, 1, 2, 0", "32, 1, 5, 0"})
   void excludesOnlyAFewMuchSlowerWorkersOfALargeCluster(
       int workerCount, int slowCount, int slowdownFactor, int expectedCount) {
     List<SimulatedWorker> slowWorkers = addWorkers(workerCount).subList(0, slowCount);
@@ -36,14 +36,28 @@ class LaggingWorkerTest {
   }
 
   @Test
+  void keepsAnExclusionWhileTheClusterLosesAFewWorkers() {
+    List<SimulatedWorker> workers = addWorkers(64);
+    workers.getFirst().slowdownFactor = 5;
+    submitScan(60);
+    cluster.runUntil(() -> !listExcludedHosts().isEmpty());
+
+    workers.subList(60, 64).forEach(worker -> worker.process.crash());
+    cluster.events.runFor(20_000);
+
+    assertThat(cluster.getMetric(Metric.WORKERS_REMOVED)).isEqualTo(4);
+    assertThat(listExcludedHosts()).containsExactly(workers.getFirst().process.host);
+  }
+
+  @Test
   void excludesNoNewWorkerWhileItCompilesItsCode() {
-    addWorkers(16);
-    SimulatedClient scan = submitScan(100);
+    addWorkers(64);
+    SimulatedClient scan = submitScan(150);
     cluster.events.runFor(20_000);
 
     SimulatedWorker newWorker = cluster.addWorker(1);
     newWorker.slowdownFactor = 5;
-    cluster.events.runFor(25_000);
+    cluster.events.runFor(70_000);
     newWorker.slowdownFactor = 1;
 
     cluster.awaitSuccess(scan);
@@ -52,7 +66,7 @@ class LaggingWorkerTest {
 
   @Test
   void excludesNoWorkerForTasksWithFrequentKeys() {
-    addWorkers(32);
+    addWorkers(64);
     var random = new Random(1);
     cluster.taskDurationMillis = _ -> random.nextInt(50) == 0 ? 30_000 : 500 + random.nextInt(2000);
 
@@ -62,10 +76,10 @@ class LaggingWorkerTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"1, 1, 1, true", "5, 1, 2, false", "5, 1000000, 2, true"})
+  @CsvSource({"1, 1, 1, true", "5, 1, 2, false", "5, 10000000, 2, true"})
   void givesBucketsOnlyToAWorkerThatHasRecoveredOrWhoseDiskIsNeeded(
       int laterSlowdownFactor, long rowsPerFile, int exclusionCount, boolean ownsBuckets) {
-    SimulatedWorker slowWorker = addWorkers(16).getFirst();
+    SimulatedWorker slowWorker = addWorkers(64).getFirst();
     slowWorker.slowdownFactor = 5;
     SimulatedClient scan = submitScan(200);
     cluster.runUntil(() -> !listExcludedHosts().isEmpty());
@@ -75,7 +89,7 @@ class LaggingWorkerTest {
 
     cluster.awaitSuccess(
         cluster.submitQuery(
-            SyntheticQuery.createBucketReader(32, rowsPerFile, 16, 64, Volume.TINY)));
+            SyntheticQuery.createBucketReader(32, rowsPerFile, 16, 256, Volume.TINY)));
 
     assertThat(cluster.getMetric(Metric.WORKERS_QUARANTINED)).isEqualTo(exclusionCount);
     assertThat(slowWorker.cachedBuckets.isEmpty()).isEqualTo(!ownsBuckets);
@@ -83,8 +97,8 @@ class LaggingWorkerTest {
 
   @Test
   void movesTheBucketsOfALaggingWorkerWithoutBuildingThemAgain() {
-    SimulatedWorker slowWorker = addWorkers(16).getFirst();
-    SyntheticQuery reader = SyntheticQuery.createBucketReader(32, 1, 16, 64, Volume.TINY);
+    SimulatedWorker slowWorker = addWorkers(64).getFirst();
+    SyntheticQuery reader = SyntheticQuery.createBucketReader(32, 1, 16, 256, Volume.TINY);
     cluster.awaitSuccess(cluster.submitQuery(reader));
     slowWorker.slowdownFactor = 5;
     cluster.awaitSuccess(submitScan(60));

@@ -103,6 +103,7 @@ class SuspicionTest {
     var cluster = SimulatedCluster.start(LONG_WORKER_TIMEOUT, 100, 1);
     cluster.checksSchedulerState = false;
     submitAndSealFirstStage(cluster, 400);
+    cluster.events.runFor(50);
     cluster.getWorker("worker-1").process.pause(60_000);
     cluster.events.runFor(3500);
     Scheduler scheduler = cluster.findLeader().getScheduler();

@@ -25,8 +25,13 @@ public final class LaggingWorkers {
   /** Below this slowdown, a lagging worker has recovered. */
   private static final double RECOVERED_SLOWDOWN = 2;
 
-  /** At most one of this many workers lags, so a smaller cluster uses all of its workers. */
+  /** In a smaller cluster, a worker delays too few readers to outweigh its own work. */
+  private static final int MIN_WORKER_COUNT = 64;
+
   private static final int WORKERS_PER_EXCLUSION = 16;
+
+  /** Exclusions last while the cluster keeps this share of the size that they required. */
+  private static final double MIN_REMAINING_SHARE = 0.75;
 
   private static final long MIN_EXCLUSION_MILLIS = 120_000;
   private static final long MAX_EXCLUSION_MILLIS = 1_920_000;
@@ -56,17 +61,17 @@ public final class LaggingWorkers {
     }
     speeds.reviseSpeeds(workers.getWorkers());
     int workerCount = workers.getWorkers().size();
-    int maxCount =
-        Math.min(workerCount / WORKERS_PER_EXCLUSION, (int) (spareDiskShare * workerCount));
     List<WorkerState> lagging =
         workers.getWorkers().stream().filter(worker -> worker.isLagging).toList();
-    lagging.stream().skip(maxCount).forEach(this::readmitWorker);
+    lagging.stream()
+        .skip(computeMaxCount(workerCount / MIN_REMAINING_SHARE, spareDiskShare))
+        .forEach(this::readmitWorker);
     List<WorkerState> measured =
         workers.getWorkers().stream()
             .filter(worker -> speeds.findSlowdown(worker).isPresent())
             .sorted(Comparator.comparingDouble(worker -> -getSlowdown(worker)))
             .toList();
-    int remainingCount = maxCount - lagging.size();
+    int remainingCount = computeMaxCount(workerCount, spareDiskShare) - lagging.size();
     List<WorkerState> excluded = new ArrayList<>();
     for (WorkerState worker : measured) {
       double slowdown = getSlowdown(worker);
@@ -78,6 +83,12 @@ public final class LaggingWorkers {
       }
     }
     return excluded;
+  }
+
+  private static int computeMaxCount(double workerCount, double spareDiskShare) {
+    return workerCount < MIN_WORKER_COUNT
+        ? 0
+        : (int) (workerCount * Math.min(1.0 / WORKERS_PER_EXCLUSION, spareDiskShare));
   }
 
   private double getSlowdown(WorkerState worker) {

@@ -29,7 +29,7 @@ public final class WorkerSpeeds {
   private static final double MAX_TASK_NANOS = 3e9;
 
   /** A worker that joins a busy cluster is slower than the others while it compiles its code. */
-  private static final double WARM_UP_NANOS = 30e9;
+  private static final double WARM_UP_NANOS = 90e9;
 
   private static final class Estimate {
     /** Negative during the warm-up. */
