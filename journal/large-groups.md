@@ -140,6 +140,38 @@ the first run and 8.9 in the second, of which the window has 4.1. So no plan has
 The correlated count's frequent key grows from 0.75 to 7.5 million rows, past `optimizer.max_group_rows`. The likely cause of its ratio is thus the one-time
 doubling of a divided window, which I did not isolate. The estimate of a union also weighs its branches equally, so on 16 slots that key was not divided.
 
+## The three misses
+
+Each figure is the task CPU-seconds of one run on six loaded cores, where equal runs differ by up to 20%.
+
+| Statement | Change | Before | After |
+|---|---|---|---|
+| Moving median, its window's stage | `min`, `max` and quantiles of [short frames](sorting-and-windows.md#short-moving-frames) use arrays | 8.9 | 5.2 |
+| The whole statement | The constant offset of the frame is not shuffled. **Not kept**: 20 lines for no measurable gain | 17.6 | 17.4 |
+| | 256 partitions instead of 1,024. **Not kept** | 15.5 | 16.3 |
+| Band join, 200 million events | Enough partitions for the index of an inequality. With 1,024 it spilled 1.7 GB; this run forced 4,096, and the rule chooses 2,048 | 117 | 87 |
+| Its join's stage | Bins of 4 band widths instead of 8, because the tested pairs grow with the square. The second run was on a slower host | 46 | 41 |
+| | A bin width from the estimated matches per row. **Not kept**: it chose 2 widths, and shuffled 0.6 GB more | | 35 |
+| Correlated count, 200 million events | Only the costly branch of its union is stored for the sample, and one count serves as result and as test for a match. It shuffles 108 instead of 304 MB | 10.0 | 8.3 |
+
+I was wrong that no plan had much to remove from the moving median: its window had half of the time, and most of that went to two trees. The rest is three shuffles.
+Sampling a join instead of storing it would replace one of them with a scan of about the same cost, so I did not build it.
+
+## The longest tasks of the terabyte night
+
+The night of `26d16563` had 20 stages with a task over 60 s, and the longest took 144 s. The report keeps the three longest tasks and the last one of every stage. None of those was large:
+
+| Tasks | Input, MB | CPU-s | Elapsed, s | Cause |
+|---|---|---|---|---|
+| The five longest, all scans | 56 to 79 | At most 1 | 119 to 144 | 97% or more of waiting for the store, whose only copy of some files was probably on a host that had stopped responding |
+| The other 15 | 21 to 302 | At most 7 | 60 to 107 | Slow hosts: mostly waiting for a core, and for the network or the store |
+| The most CPU time: q217, a bucket with a frequent device | 104 | 9.7 | | |
+| The largest input: q060 | 319 | | | |
+| The last of the night: q134's final task | 36 | 0.2 | 0.6 | |
+
+So no plan was changed for them. Four are in stages of 90 to 180 tasks that write results, and [wider stages](stage-width.md) would halve those for four times the requests,
+in a night whose slots already waited 29% of their time for the network.
+
 ## Frequent values
 
 The first version counted the 2,048 retained rows of a sample, which showed only values above 0.25%. It now counts all 80,000 sampled rows. Of the devices of 80 million events, it finds

@@ -36,6 +36,12 @@ DuckDB's and the largest peak RSS was 291 MiB:
 | `count(DISTINCT)` | 7.7 |
 | `count(DISTINCT)` and `median` | 13.2 |
 
+### Short moving frames
+
+Over `ROWS 20 PRECEDING`, the Fenwick tree of a median and the segment tree of a maximum were three quarters of a window's samples. A block whose frames have at most 256 rows, and
+never move backward, now copies its 64-bit values to an array of ordered words. An extreme takes constant time per row from suffix minimums, and a quantile updates a sorted array.
+Each block decides for itself, so offsets may vary. With both calls and a running sum over 20 million rows, the stage took 5.2 instead of 8.9 CPU-s on new processes, in one run each.
+
 ## Windows over a year of events
 
 The costliest queries of the reference night run `lag`, `lead` and running sums over 200 million rows,

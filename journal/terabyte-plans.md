@@ -148,6 +148,10 @@ customer although the operator reduces a frequent key to a few rows per task. Th
 aggregate's rows as reduced. Teaching the estimator that a name depends on its id removed eight of nine such reads of another seed, but not a NULL in two keys, so I dropped it. Two further plans broadcast 10 GB for a runtime filter, because only
 the key's width was priced. The whole row now is.
 
+That test counted only shuffles, and its lake had no frequent device. With buckets as inputs and 0.6% of the events on one device, two plans had a bucket of 30 and 41 GB,
+because 0.6% is below four of 400 workers' shares. A key is now refused if one value exceeds 64 million rows of a query's files, as NULL already was. The largest
+estimated input is then 3.9 GB. The terabyte night's buckets by device have 16 million rows of that device, and stay.
+
 ## Not built
 
 - **Filter bits built once per partition.** A broadcast filter still costs each worker 70 ns per key. Filters per slice serve the joins on buckets, and the rest would save about 1%

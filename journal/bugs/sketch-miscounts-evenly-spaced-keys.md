@@ -14,4 +14,4 @@ Introduced with the sketches (`ec0111ad`). It affected estimates, and no result.
 | The high bits | 0.87 to 1.22 | 5.4% |
 | **Both halves** | 0.89 to 1.14 | 4.4%, as theory predicts |
 
-**Test.** `KeySketcherTest`. The earlier tests gave the sketches uniform hashes.
+**Test.** `KeySketcherTest`. No earlier test covered that class.
