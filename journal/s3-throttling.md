@@ -30,3 +30,18 @@ Single runs against a mock, on a loaded host.
 | Files left 40 s after dropping a table of 3,000, at 30 ms for a deletion | About 1,790 | 0 |
 
 Deletion uses 32 concurrent requests and not `DeleteObjects`, which some servers lack, and which would need a second path for them.
+
+## A night under a limit and bursts
+
+The night at scale 1 ran on four workers, with the lake, the store and the output behind a proxy. It admitted 55 reads of the lake a second, which is their share of one prefix among 400 workers,
+and in bursts answered every request with 503. One run each, on a loaded host. All 300 results were equal to those without throttling.
+
+| Bursts | Seconds, with saving | Refused requests |
+|---|---|---|
+| None, and no limit | 62 | 0 |
+| 4 s of every 20 s | 118 | 3,373 |
+| 15 s of every 45 s | **Failed after 4 s** | 65 |
+| The same, with the change below | 128 | 3,082 |
+
+The client had started during a burst. A request was repeated only within 20 s of a success, and a new process has had none. The requests that no task or planning attempt repeats are now also repeated
+for the first 20 s of a burst.

@@ -51,8 +51,12 @@ final class S3Requests {
           throttle.recordThrottling();
         }
         boolean isRepeatable =
-            kind == Kind.BULK ? isTransient(e) : kind == Kind.SINGLE && isThrottled;
-        if (!isRepeatable || !throttle.allowsRetry(attemptCount)) {
+            kind == Kind.BULK
+                ? isTransient(e) && throttle.allowsRetry(attemptCount)
+                : kind == Kind.SINGLE
+                    && isThrottled
+                    && throttle.allowsRetryDuringBurst(attemptCount);
+        if (!isRepeatable) {
           throw e;
         }
         throttle.awaitBackoff(attemptCount);

@@ -30,12 +30,16 @@ final class S3Throttle {
   private long lastThrottlingNanos;
   private long lastSuccessNanos;
 
+  /** The time of the first throttling since a success, or since a period without any. */
+  private long burstStartNanos;
+
   /** The successes per second at {@link #lastSuccessNanos}, with a time constant of one second. */
   private double successRate;
 
   S3Throttle(LongSupplier nanoClock) {
     this.nanoClock = nanoClock;
-    lastThrottlingNanos = nanoClock.getAsLong() - PACING_NANOS;
+    lastThrottlingNanos = nanoClock.getAsLong() - OUTAGE_NANOS;
+    burstStartNanos = lastThrottlingNanos;
     lastSuccessNanos = nanoClock.getAsLong() - OUTAGE_NANOS;
   }
 
@@ -49,13 +53,28 @@ final class S3Throttle {
   }
 
   synchronized void recordThrottling() {
-    lastThrottlingNanos = nanoClock.getAsLong();
+    long nowNanos = nanoClock.getAsLong();
+    if (lastSuccessNanos - lastThrottlingNanos > 0
+        || nowNanos - lastThrottlingNanos >= OUTAGE_NANOS) {
+      burstStartNanos = nowNanos;
+    }
+    lastThrottlingNanos = nowNanos;
   }
 
   /** Returns whether a request that has failed {@code attemptCount} times should be repeated. */
   synchronized boolean allowsRetry(int attemptCount) {
     return attemptCount < MAX_ATTEMPT_COUNT
         && nanoClock.getAsLong() - lastSuccessNanos < OUTAGE_NANOS;
+  }
+
+  /**
+   * Like {@link #allowsRetry} for a throttled request that no task repeats. It also outlasts a
+   * burst that began while this process had not used the bucket.
+   */
+  synchronized boolean allowsRetryDuringBurst(int attemptCount) {
+    return allowsRetry(attemptCount)
+        || (attemptCount < MAX_ATTEMPT_COUNT
+            && nanoClock.getAsLong() - burstStartNanos < OUTAGE_NANOS);
   }
 
   /** Returns the time between the starts of two bulk requests. */

@@ -184,6 +184,22 @@ class S3ProtocolTest {
   }
 
   @Test
+  void repeatsAThrottledFirstRequest() {
+    serve(exchange -> {
+      exchange.getRequestBody().readAllBytes();
+      boolean isThrottled = requestCount.incrementAndGet() <= S3Clients.MAX_ATTEMPT_COUNT;
+      sendText(
+          exchange,
+          isThrottled ? 503 : 200,
+          isThrottled ? "<Error><Code>SlowDown</Code></Error>" : "");
+    });
+
+    ObjectStores.open("s3://bucket").putObject("key", FILE);
+
+    assertThat(requestCount).hasValue(S3Clients.MAX_ATTEMPT_COUNT + 1);
+  }
+
+  @Test
   void keepsTheNewestVersionAfterALateResponse() {
     var firstArrival = new CompletableFuture<Boolean>();
     var firstResponse = new CompletableFuture<Boolean>();

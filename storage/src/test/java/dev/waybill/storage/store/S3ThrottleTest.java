@@ -54,6 +54,19 @@ class S3ThrottleTest {
     assertThat(throttle.allowsRetry(1)).isFalse();
   }
 
+  @Test
+  void repeatsRequestsForTheFirstSecondsOfABurst() {
+    for (int second = 0; second < SECONDS; second++) {
+      throttle.recordThrottling();
+      assertThat(throttle.allowsRetryDuringBurst(1)).as("second %d", second).isEqualTo(second < 20);
+      nowNanos += Duration.ofSeconds(1).toNanos();
+    }
+    nowNanos += Duration.ofSeconds(20).toNanos();
+    throttle.recordThrottling();
+    assertThat(throttle.allowsRetryDuringBurst(59)).isTrue();
+    assertThat(throttle.allowsRetryDuringBurst(60)).isFalse();
+  }
+
   /** A client that is not paced sends 20,000 requests a second. */
   private void sendRequests(BooleanSupplier server) {
     while (nowNanos < Duration.ofSeconds(SECONDS).toNanos()) {
