@@ -53,7 +53,11 @@ key of a join by names after a hidden key was read, and an id of `unpivot` with 
 
 Of 5,000 programs with new seeds (910,000 to 914,999), 3,948 are equal, 1,045 are refused by both, Spark fails on 6, and 1 differs. At first, 3 did. Two were refusals that are fixed: below its input, a filter skips an operator in which a
 name is ambiguous, and a lambda in the filter of an aggregation sees the grouping keys first. In the third, Spark refuses `df["b"]` after
-`cube`, a union with itself and `unpivot`, but only if another column is spelled `K` instead of `k`. That is not imitated.
+`cube`, a union with itself and `unpivot`, but only if another column is spelled `K` instead of `k`. Its analyzed plan showed why: `unpivot` and `cube` are the same operator,
+which counts a respelled input as its own product, and two operators that produce one attribute get new ids. `drop(df["b"])` then keeps the column, so that is now imitated.
+
+Seeds 1,300,000 to 1,304,999 found one more difference. In a filter or sort of an aggregation, a column of another DataFrame does fall back to its name: to a key, to
+the argument of a further aggregate, and to an output such as `max("a").alias("a")`. Two such fallbacks are still refused: to a key with an alias, and in a sort after such a filter.
 
 321 short jobs in the style of public ones found what the generator cannot, because it has no files and compares multisets: a
 [sorted write that lost its order](bugs/sorted-dataframe-written-unsorted.md), [a schema per path](bugs/paths-of-one-read-have-their-own-schemas.md), and a refused
@@ -71,12 +75,14 @@ few local rows now number their input and sort their output. 20 examples printed
 | 1 | `approx_count_distinct` was exact | Equal. Spark's registers are a function of the set of values, so the binder collects their distinct updates. 1,800 estimates, at 9 precisions and up to 108,000 values, equal Spark's. The bias tables come from stream-lib |
 | 5 | The text of `explain` | It starts by saying that Spark's plans are not supported. An error would stop jobs that only log it |
 | 2 | The last digit of `stddev` | Not determined. With 1 or 2 partitions, Spark 4.1.2 returns 3.172275734127371, as Waybill does, and with 3 or 4 the manual's 3.1722757341273704 |
-| 1 | A column and a nested field are reported as nullable | Remains. Types have no nullability |
+| 1 | A column and a nested field are reported as nullable | [Equal](spark-nullability.md) |
 
 Now 1,343 pass. The two counts of `randomSplit` had passed by chance, and are now 1 and 3. So are Spark's with 1 or 2 partitions; with 3 or 4 they are the manual's.
 
 With `observe` and `LAST_WIN`, 1,349 of 1,547 pass, 188 are refused, and 5 print Waybill's plan. The other 5 are the two of `stddev`, the two of `randomSplit`,
-and the nullability, which is the only one that Spark determines. Inferring it just for `VALUES` would pass that example and help no job, so it remains.
+and the nullability, which is the only one that Spark determines, and is [now derived](spark-nullability.md).
+
+23 further jobs, written in the style of production ones, had equal rows, types and nullability. One name differed: `max(ctx.os)` had lost its struct, like the name of a table.
 
 ## Speed
 

@@ -109,6 +109,25 @@ class SparkRulesTest(SessionTestCase):
         self.assertAlmostEqual(row_count, 40_000, delta=1000)
         self.assertAlmostEqual(distinct_count, 17_293, delta=300)
 
+    def test_names_an_expression_with_the_path_of_a_field_but_without_its_table(self):
+        items = ["abs(s.x)", "abs(t.s.x)", "abs(t.id)", "CAST(s.x AS INT)"]
+        rows = self.spark.range(1).selectExpr("id", "struct(id AS x) AS s")
+        expected = ["abs(s.x)", "abs(s.x)", "abs(id)", "CAST(s.x AS INT)"]
+
+        self.assertEqual(rows.alias("t").selectExpr(items).columns, expected)
+        self.assertEqual(self.spark.sql(f"SELECT {', '.join(items)} FROM {{rows}} t", rows=rows).columns, expected)
+
+    def test_finds_a_replaced_column_by_name_after_an_aggregation(self):
+        shifted = self.scans.withColumn("day", F.col("day") + 1)
+
+        days = shifted.groupBy("day").count().where(self.scans["day"] > 2).orderBy(self.scans["day"].desc())
+        depots = shifted.groupBy("depot").count().where(F.sum(self.scans["day"]) == 4)
+        latest = self.scans.groupBy("depot").agg(F.max("day").alias("day")).where(self.scans["day"] > 2)
+
+        self.assertEqual(collect_rows(latest), [("a", 9)])
+        self.assertEqual([row.day for row in days.collect()], [10, 6])
+        self.assertEqual([row.depot for row in depots.collect()], ["b"])
+
     def test_observes_metrics_of_a_query_and_of_a_write(self):
         constants = [
             datetime.date(2026, 3, 1),

@@ -88,15 +88,22 @@ final class ExpressionTextTranslator {
     return Term.compose(
             sql,
             root instanceof FunctionCallContext ? Term.Precedence.PRIMARY : Term.Precedence.ANY,
-            SparkVocabulary.formatExpression(root),
+            SparkVocabulary.formatExpression(root, this::isColumn),
             operands)
-        .withName(SparkVocabulary.formatItem(root))
+        .withName(SparkVocabulary.formatItem(root, this::isColumn))
         .withTrait(Term.Trait.NAMED, false)
         .withTrait(Term.Trait.AGGREGATE, hasAggregate)
         .withTrait(Term.Trait.TIME_WINDOW, hasTimeWindow)
         .withTrait(
             Term.Trait.GENERATOR,
             root instanceof FunctionCallContext call && SparkVocabulary.isGenerator(getName(call)));
+  }
+
+  private boolean isColumn(List<String> parts) {
+    return expressions.scope().getAttributes().stream()
+        .anyMatch(attribute ->
+            attribute.hasName(parts.getLast())
+                && attribute.hasQualifier(parts.subList(0, parts.size() - 1)));
   }
 
   private Optional<String> replaceNode(ParserRuleContext node) {

@@ -222,7 +222,9 @@ record ExpressionTranslator(Translation translation, Scope scope) {
     return scope
         .findAggregation()
         .map(aggregation -> {
-          Term call = translator.apply(withScope(scope.withInput(aggregation.inputs().getFirst())));
+          Term call =
+              translator.apply(
+                  withScope(scope.withAggregatedInput(aggregation.inputs().getFirst())));
           Attribute output = translation.createAttribute(call.name());
           aggregation.block().addItem(QueryBlock.Item.of(call, output.column()));
           return Term.ofAttribute(output);

@@ -25,6 +25,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param inputs one frame, or the two of a join
  * @param seesDropped whether the operator is a filter or sort
+ * @param isInLaterAggregate whether the expression is the argument of an aggregate that a filter or
+ *     sort adds to its input
  * @param aliases the earlier items of the select list
  * @param variables the parameters of the enclosing lambdas, by lower-case name
  * @param outer the scope of the enclosing operator, in a subquery
@@ -32,6 +34,7 @@ import org.jspecify.annotations.Nullable;
 record Scope(
     List<Frame> inputs,
     boolean seesDropped,
+    boolean isInLaterAggregate,
     IndirectReads indirectReads,
     List<Attribute> aliases,
     Map<String, Term> variables,
@@ -45,22 +48,24 @@ record Scope(
     }
   }
 
-  Scope withInput(Frame input) {
-    return new Scope(List.of(input), false, indirectReads, List.of(), variables, outer);
+  Scope withAggregatedInput(Frame input) {
+    return new Scope(List.of(input), false, true, indirectReads, List.of(), variables, outer);
   }
 
   Scope withDropped() {
-    return new Scope(inputs, true, indirectReads, aliases, variables, outer);
+    return new Scope(inputs, true, isInLaterAggregate, indirectReads, aliases, variables, outer);
   }
 
   Scope withAliases(List<Attribute> newAliases) {
-    return new Scope(inputs, seesDropped, indirectReads, newAliases, variables, outer);
+    return new Scope(
+        inputs, seesDropped, isInLaterAggregate, indirectReads, newAliases, variables, outer);
   }
 
   Scope withVariables(Map<String, Term> addedVariables) {
     Map<String, Term> allVariables = new HashMap<>(variables);
     allVariables.putAll(addedVariables);
-    return new Scope(inputs, seesDropped, indirectReads, aliases, allVariables, outer);
+    return new Scope(
+        inputs, seesDropped, isInLaterAggregate, indirectReads, aliases, allVariables, outer);
   }
 
   List<Attribute> getAttributes() {
@@ -107,7 +112,10 @@ record Scope(
             outer == null ? Optional.empty() : outer.findName(nameParts).map(Scope::detachTerm));
   }
 
-  /** Resolves a column that was taken from the DataFrame {@code planId}. */
+  /**
+   * Resolves a column that was taken from the DataFrame {@code planId}. Only a filter or sort of an
+   * aggregation falls back to its name.
+   */
   Optional<Term> findInPlan(List<String> nameParts, long planId) {
     Function<Frame, Optional<Match>> matcher =
         frame ->
@@ -130,6 +138,11 @@ record Scope(
                 .flatMap(frame -> searchFrames(List.of(frame), planId, matcher, 0).stream())
                 .findFirst()
                 .map(this::recordDropped))
+        .or(() -> matchGroupingKey(nameParts))
+        .or(() ->
+            isInLaterAggregate || isAggregatedName(nameParts)
+                ? matchName(getAttributes(), nameParts)
+                : Optional.empty())
         .map(Match::createTerm);
   }
 
@@ -180,6 +193,12 @@ record Scope(
         .flatMap(aggregation ->
             matchUniqueName(aggregation.inputs().getFirst(), nameParts)
                 .flatMap(match -> followMatch(match, aggregation)));
+  }
+
+  private boolean isAggregatedName(List<String> nameParts) {
+    return seesDropped
+        && inputs.getFirst().role() == Frame.Role.AGGREGATION
+        && matchUniqueName(inputs.getFirst().inputs().getFirst(), nameParts).isPresent();
   }
 
   /** Below the input of an operator, Spark skips a frame in which the name is ambiguous. */

@@ -138,8 +138,7 @@ public final class StatementTranslator {
           Optional.of(
               SqlText.replaceNodes(item.expression(), this::replaceNode)
                   + " AS "
-                  + SqlText.quoteName(
-                      SparkVocabulary.formatItem(Syntax.unwrapExpression(item.expression()))));
+                  + SqlText.quoteName(SparkVocabulary.formatItem(item.expression(), _ -> false)));
       case FunctionCallContext call ->
           new PythonTranslator(translation)
               .replaceCall(call, argument -> SqlText.replaceNodes(argument, this::replaceNode));

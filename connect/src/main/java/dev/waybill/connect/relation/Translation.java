@@ -198,7 +198,7 @@ public final class Translation {
   }
 
   Scope createScope(Frame... inputs) {
-    return new Scope(List.of(inputs), false, indirectReads, List.of(), Map.of(), outerScope);
+    return new Scope(List.of(inputs), false, false, indirectReads, List.of(), Map.of(), outerScope);
   }
 
   ExpressionTranslator createTranslator(Frame... inputs) {

@@ -63,7 +63,7 @@ final class DefaultQueryRules implements QueryRules {
   }
 
   @Override
-  public String nameExpression(ParserRuleContext expression) {
+  public String nameExpression(ParserRuleContext expression, Scope scope) {
     return ColumnNaming.formatExpression(expression);
   }
 
@@ -100,7 +100,11 @@ final class DefaultQueryRules implements QueryRules {
     ParserRuleContext alias = item.label() != null ? item.label() : item.identifier();
     return Optional.of(
         new UnnestBinder(binder)
-            .bindColumns(call, alias == null ? nameExpression(call) : Syntax.getIdentifier(alias)));
+            .bindColumns(
+                call,
+                alias == null
+                    ? nameExpression(call, binder.getScope())
+                    : Syntax.getIdentifier(alias)));
   }
 
   @Override

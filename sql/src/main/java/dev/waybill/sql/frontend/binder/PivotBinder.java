@@ -262,7 +262,7 @@ final class PivotBinder {
               findAlias(item)
                   .orElseGet(() ->
                       requiresName || items.size() > 1
-                          ? state.getQueryRules().nameExpression(item.expression())
+                          ? state.getQueryRules().nameExpression(item.expression(), scope)
                           : ""),
               value);
         });

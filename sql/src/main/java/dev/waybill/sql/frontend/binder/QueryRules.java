@@ -96,7 +96,7 @@ interface QueryRules {
   String nameReference(String declaredName, String writtenName);
 
   /** Returns the name of a select item without an alias. */
-  String nameExpression(ParserRuleContext expression);
+  String nameExpression(ParserRuleContext expression, Scope scope);
 
   /** Returns the type of a column of a set operation. */
   Type resolveSetColumnType(List<Expression> values);

@@ -215,7 +215,8 @@ final class SelectList {
     return separateGroupKey(
         column.orElseGet(() ->
             NamedColumn.of(
-                binder.getState().getQueryRules().nameExpression(syntax.expression()), value)));
+                binder.getState().getQueryRules().nameExpression(syntax.expression(), scope),
+                value)));
   }
 
   /** Rejects {@code 0x1F} and {@code 10k}, which are a number and an alias to the parser. */

@@ -37,6 +37,7 @@ import dev.waybill.sql.frontend.parser.Syntax;
 import dev.waybill.sql.rewrite.Lists;
 import java.util.List;
 import java.util.Locale;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.antlr.v4.runtime.ParserRuleContext;
@@ -44,24 +45,47 @@ import org.antlr.v4.runtime.ParserRuleContext;
 /**
  * Names a select item without an alias. Literals, fields, operators and plain calls have Spark's
  * names; any other expression is named by its text.
+ *
+ * @param isColumn tests the parts of a name. Those after a column are fields
  */
-final class SparkColumnNaming {
+record SparkColumnNaming(Predicate<List<String>> isColumn) {
   private static final String LAMBDA_PARAMETER = "namedlambdavariable()";
 
-  private SparkColumnNaming() {}
-
-  static String formatItem(ParserRuleContext expression) {
+  String formatItem(ParserRuleContext expression) {
     ParserRuleContext node = Syntax.unwrapExpression(expression);
     boolean isCast = node instanceof CastContext || node instanceof PostfixCastContext;
-    return formatExpression(
-        isCast
-                && Syntax.unwrapExpression(node.getRuleContext(ParserRuleContext.class, 0))
-                    instanceof ColumnReferenceContext column
-            ? column
-            : node);
+    return (isCast
+                    ? Syntax.unwrapExpression(node.getRuleContext(ParserRuleContext.class, 0))
+                    : node)
+                instanceof ColumnReferenceContext column
+            && !(isCast && selectsField(Syntax.getNameParts(column.name())))
+        ? formatName(Syntax.getNameParts(column.name()).getLast())
+        : formatExpression(node);
   }
 
-  static String formatExpression(ParserRuleContext expression) {
+  /** Omits the table, and retains the path of a field. */
+  private String formatReference(List<String> parts) {
+    return formatName(String.join(".", parts.subList(findColumnIndex(parts), parts.size())));
+  }
+
+  private boolean selectsField(List<String> parts) {
+    return findColumnIndex(parts) < parts.size() - 1;
+  }
+
+  private int findColumnIndex(List<String> parts) {
+    for (int index = parts.size() - 1; index >= 0 && parts.size() > 1; index--) {
+      if (isColumn.test(parts.subList(0, index + 1))) {
+        return index;
+      }
+    }
+    return parts.size() - 1;
+  }
+
+  private static String formatName(String name) {
+    return name.replaceFirst("^current_(date|timestamp)$", "$0()");
+  }
+
+  String formatExpression(ParserRuleContext expression) {
     return switch (Syntax.unwrapExpression(expression)) {
       case ColumnReferenceContext reference when Syntax.isLambdaParameter(reference) ->
           Stream.concat(
@@ -69,9 +93,7 @@ final class SparkColumnNaming {
                   Syntax.getNameParts(reference.name()).stream().skip(1))
               .collect(Collectors.joining("."));
       case ColumnReferenceContext reference ->
-          Syntax.getNameParts(reference.name())
-              .getLast()
-              .replaceFirst("^current_(date|timestamp)$", "$0()");
+          formatReference(Syntax.getNameParts(reference.name()));
       case StringLiteralContext string when string.getText().length() > 2 ->
           Syntax.getStringValue(string.string());
       case NumberLiteralContext number -> SparkLiterals.parseNumber(number.getText()).toString();
@@ -129,7 +151,7 @@ final class SparkColumnNaming {
     };
   }
 
-  private static String formatPredicate(PredicateContext predicate) {
+  private String formatPredicate(PredicateContext predicate) {
     return switch (predicate) {
       case NegationContext negation -> formatExpression(negation.predicate());
       case ComparisonContext comparison ->
@@ -151,7 +173,7 @@ final class SparkColumnNaming {
     };
   }
 
-  private static String formatCall(FunctionCallContext call) {
+  private String formatCall(FunctionCallContext call) {
     String name = Syntax.getLowerCaseIdentifier(call.functionName());
     List<String> arguments =
         Lists.map(
@@ -165,14 +187,14 @@ final class SparkColumnNaming {
     return SparkCallNaming.formatCall(name, call.DISTINCT() != null, arguments);
   }
 
-  private static String formatLambda(ArgumentContext lambda) {
+  private String formatLambda(ArgumentContext lambda) {
     return "lambdafunction(%s%s)"
         .formatted(
             formatExpression(lambda.expression()),
             (", " + LAMBDA_PARAMETER).repeat(lambda.lambdaParameters().identifier().size()));
   }
 
-  private static String formatCase(CaseContext syntax) {
+  private String formatCase(CaseContext syntax) {
     return syntax.whenClause().stream()
         .map(clause ->
             " WHEN %s THEN %s"
@@ -190,7 +212,7 @@ final class SparkColumnNaming {
                     : " ELSE " + formatExpression(syntax.otherwise) + " END"));
   }
 
-  private static String formatCast(String keyword, ParserRuleContext value, DataTypeContext type) {
+  private String formatCast(String keyword, ParserRuleContext value, DataTypeContext type) {
     return formatCast(keyword, formatExpression(value), SparkTypeNames.resolveDataType(type));
   }
 
@@ -202,10 +224,9 @@ final class SparkColumnNaming {
             .formatted(toUpperCase(keyword), value, toUpperCase(SparkTypes.formatType(type)));
   }
 
-  private static String formatOperation(
-      String operator, List<? extends ParserRuleContext> operands) {
+  private String formatOperation(String operator, List<? extends ParserRuleContext> operands) {
     return operands.stream()
-        .map(SparkColumnNaming::formatExpression)
+        .map(this::formatExpression)
         .reduce((left, right) ->
             switch (operator) {
               case "||" -> "concat(%s, %s)".formatted(left, right);
@@ -215,10 +236,8 @@ final class SparkColumnNaming {
         .orElseThrow();
   }
 
-  private static String formatList(List<? extends ParserRuleContext> values) {
-    return values.stream()
-        .map(SparkColumnNaming::formatExpression)
-        .collect(Collectors.joining(", ", "(", ")"));
+  private String formatList(List<? extends ParserRuleContext> values) {
+    return values.stream().map(this::formatExpression).collect(Collectors.joining(", ", "(", ")"));
   }
 
   private static String formatSource(ParserRuleContext node) {

@@ -77,8 +77,10 @@ record SparkQueryRules(SparkDialect dialect) implements QueryRules {
   }
 
   @Override
-  public String nameExpression(ParserRuleContext expression) {
-    return SparkColumnNaming.formatItem(expression);
+  public String nameExpression(ParserRuleContext expression, Scope scope) {
+    return new SparkColumnNaming(
+            parts -> scope.streamVisibleColumns().anyMatch(column -> column.matchesName(parts)))
+        .formatItem(expression);
   }
 
   @Override

@@ -3,6 +3,7 @@ package dev.waybill.sql.frontend.binder;
 import dev.waybill.common.type.Type;
 import dev.waybill.sql.frontend.parser.SqlParser.DataTypeContext;
 import java.util.List;
+import java.util.function.Predicate;
 import org.antlr.v4.runtime.ParserRuleContext;
 
 /** What a program that generates Spark SQL must know of the binder's names. */
@@ -33,13 +34,14 @@ public final class SparkVocabulary {
   }
 
   /** Returns the name of a select item without an alias. */
-  public static String formatItem(ParserRuleContext expression) {
-    return SparkColumnNaming.formatItem(expression);
+  public static String formatItem(ParserRuleContext expression, Predicate<List<String>> isColumn) {
+    return new SparkColumnNaming(isColumn).formatItem(expression);
   }
 
   /** Returns the text of {@code expression} within the name of a select item. */
-  public static String formatExpression(ParserRuleContext expression) {
-    return SparkColumnNaming.formatExpression(expression);
+  public static String formatExpression(
+      ParserRuleContext expression, Predicate<List<String>> isColumn) {
+    return new SparkColumnNaming(isColumn).formatExpression(expression);
   }
 
   /** Returns the text of a call within the name of a select item. */
