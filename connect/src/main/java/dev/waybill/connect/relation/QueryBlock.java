@@ -190,6 +190,10 @@ final class QueryBlock {
     return this;
   }
 
+  boolean hasGroupingSets() {
+    return clauses.matches("(?s) GROUP BY (ROLLUP|CUBE|GROUPING SETS) .*");
+  }
+
   boolean usesColumns(Collection<Column> columns) {
     return usedColumns.containsAll(columns);
   }

@@ -198,6 +198,7 @@ record Scope(
   private boolean isAggregatedName(List<String> nameParts) {
     return seesDropped
         && inputs.getFirst().role() == Frame.Role.AGGREGATION
+        && !inputs.getFirst().block().hasGroupingSets()
         && matchUniqueName(inputs.getFirst().inputs().getFirst(), nameParts).isPresent();
   }
 
