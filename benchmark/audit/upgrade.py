@@ -6,14 +6,17 @@ import os
 import signal
 import subprocess
 import time
+import uuid
 from pathlib import Path
 
 import pyarrow as pa
 from dataset import Dataset, read_parquet
-from history import compute_digest
+from history import Event, compute_digest
 from session import Target
 
 PROJECT_DIRECTORY = Path(__file__).resolve().parent.parent.parent
+SPARK_PYTHON = PROJECT_DIRECTORY / ".tools/pyspark/bin/python"
+FIRST_FORMAT_WITH_SESSIONS = 6
 REPORT_QUERY = "SELECT kind, count(*) AS n, sum(amount) AS total FROM events WHERE day = $NIGHT GROUP BY kind"
 SLOW_ROWS = """SELECT $NIGHT AS night, event_id, amount FROM (
     SELECT event_id, amount, row_number() OVER (PARTITION BY session_code ORDER BY note, event_id) AS n FROM events)
@@ -42,6 +45,7 @@ class UpgradeCheck:
         self._cluster = directory / "cluster"
         self._log_format = log_format
         self._is_upgraded = False
+        self._session_id = uuid.uuid4()
         dataset = Dataset(2_000_000, log_format)
         dataset.write_tables(str(directory / "data"))
         self._model = dataset.open_database()
@@ -62,6 +66,8 @@ class UpgradeCheck:
         if self._log_format == 2 and self._is_upgraded:
             # The changelog's upgrade step for the run ids of that format.
             options.append("--keep-writes")
+        if self._log_format >= FIRST_FORMAT_WITH_SESSIONS:
+            options.append("--set=reuse.buckets=true")
         return subprocess.Popen([launcher, "run", *options, f"--report={directory}.json", directory])
 
     def _execute_run(self, launcher: Path, run_id: str, files: dict[str, str]) -> dict[str, str]:
@@ -82,8 +88,33 @@ class UpgradeCheck:
         options = [f"--data={self._directory / 'data'}", "--workers=2", "--worker-threads=1", "--worker-memory=512m"]
         subprocess.run([launcher, "cluster", "start", self._cluster, *options], check=True)
 
+    def _read_status(self, launcher: Path) -> Event:
+        return json.loads(subprocess.check_output([launcher, "cluster", "status", self._cluster, "--json"]))
+
+    def _describe_session(self, launcher: Path, command: str) -> bytes:
+        if self._log_format < FIRST_FORMAT_WITH_SESSIONS:
+            return b""
+        port = self._read_status(launcher)["coordinators"][0]["spark_connect_port"]
+        secret = (self._cluster / "client.secret").read_text().strip()
+        remote = f"sc://localhost:{port}/;token={secret};session_id={self._session_id}"
+        script = Path(__file__).parent / "upgrade_session.py"
+        return subprocess.check_output([SPARK_PYTHON, script, command, remote], timeout=300)
+
+    def _verify_downgrade_is_refused(self, old_launcher: Path, launcher: Path) -> None:
+        subprocess.run([launcher, "cluster", "stop", self._cluster], check=True)
+        command: list[Path | str] = [
+            old_launcher,
+            "cluster",
+            "start",
+            self._cluster,
+            f"--data={self._directory / 'data'}",
+        ]
+        assert subprocess.run(command, check=False).returncode != 0, "The earlier build leads the upgraded store"
+        subprocess.run([launcher, "cluster", "stop", self._cluster], check=True)
+        self._start_cluster(launcher)
+
     def _kill_during_night(self, launcher: Path, succeeded_count: int) -> None:
-        status = json.loads(subprocess.check_output([launcher, "cluster", "status", self._cluster, "--json"]))
+        status = self._read_status(launcher)
         url = status["coordinators"][0]["url"]
         target = Target(launcher, [url], self._cluster / "client.secret")
 
@@ -106,6 +137,7 @@ class UpgradeCheck:
         query_ids = {
             night: self._execute_run(old_launcher, f"night-{night}", self._build_night(night)) for night in (1, 2)
         }
+        session = self._describe_session(old_launcher, "create")
         self._kill_during_night(old_launcher, succeeded_count)
         self._start_cluster(launcher)
         self._is_upgraded = True
@@ -113,6 +145,9 @@ class UpgradeCheck:
             subprocess.run([launcher, "runs", "wait", f"--cluster={self._cluster}", "night-3"], check=True, timeout=600)
         for night in (3, 4, 1, 2, 3):
             self._execute_run(launcher, f"night-{night}", self._build_night(night))
+        self._verify_downgrade_is_refused(old_launcher, launcher)
+        upgraded_session = self._describe_session(launcher, "read")
+        assert upgraded_session == session, f"The session has {upgraded_session!r}; expected {session!r}"
         for files in (SETUP_FILES, *(self._build_night(night) for night in (1, 2, 3, 4))):
             self._apply_to_model(files)
         reads = {f"read_{name}": f"SELECT * FROM {name}" for name in (*SETUP_FILES, "totals_1", "totals_3", "totals_4")}
