@@ -29,7 +29,7 @@ SETTING_CHOICES = {
     "reuse.store_buckets": ["auto", "true", "true", "false"],
     "join.broadcast": ["true", "false"],
     "optimizer.max_group_rows": ["2000000", "50000", "10000"],
-    "shuffle.partitions": ["auto", "auto", "auto", "auto", "7", "500", "3000"],
+    "shuffle.partitions": ["auto", "auto", "auto", "auto", "7", "500", "1024"],
     "scan.coalesce": ["true", "false"],
     "shuffle.remote": ["auto", "true", "false"],
 }
