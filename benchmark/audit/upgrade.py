@@ -98,7 +98,9 @@ class UpgradeCheck:
         secret = (self._cluster / "client.secret").read_text().strip()
         remote = f"sc://localhost:{port}/;token={secret};session_id={self._session_id}"
         script = Path(__file__).parent / "upgrade_session.py"
-        return subprocess.check_output([SPARK_PYTHON, script, command, remote], timeout=300)
+        # The changelog announces other values for the seeds of format 6.
+        view_names = ["labels", "first_events", *(["draws"] if self._log_format > 6 else [])]
+        return subprocess.check_output([SPARK_PYTHON, script, command, remote, *view_names], timeout=300)
 
     def _verify_downgrade_is_refused(self, old_launcher: Path, launcher: Path) -> None:
         subprocess.run([launcher, "cluster", "stop", self._cluster], check=True)

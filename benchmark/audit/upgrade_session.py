@@ -8,7 +8,7 @@ from pyspark.sql import SparkSession, functions
 PROPERTY = "spark.sql.session.timeZone"
 
 
-def main(command: str, remote: str) -> None:
+def main(command: str, remote: str, *view_names: str) -> None:
     spark = SparkSession.builder.remote(remote).getOrCreate()
     if command == "create":
         spark.conf.set(PROPERTY, "Asia/Tokyo")
@@ -18,7 +18,7 @@ def main(command: str, remote: str) -> None:
         spark.table("events").where("event_id < 50").select("event_id", "event_time").createTempView("first_events")
         spark.range(50).select("id", functions.rand(7).alias("draw")).createTempView("draws")
     print(spark.conf.get(PROPERTY))
-    for name in ("labels", "first_events", "draws"):
+    for name in view_names:
         print(sorted(spark.table(name).collect()), flush=True)
     # A normal exit would release the session.
     os._exit(0)
