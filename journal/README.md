@@ -143,6 +143,7 @@ decision may have replaced the mechanism. The [manual](../README.md#manual) desc
 - [Audit of the fault-tolerance promises](fault-audit.md)
 - [Second audit under faults](second-audit.md)
 - [Third audit: the redesigned system](third-audit.md)
+- [Fourth audit: page groups](fourth-audit.md)
 - [Independent review](independent-review.md)
 - [Differential testing](differential-testing.md)
 - [The repair tests lose records, not entries](repair-tests-enumerate-records.md)

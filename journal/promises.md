@@ -1,7 +1,7 @@
 # Promises
 
 What the product's brief and the manual promise, restated so that each can be checked. "Listed" refers to the list in the source.
-Ids are stable; a withdrawn promise leaves a gap. The [third audit](third-audit.md) says which of them were checked under faults, and how.
+Ids are stable; a withdrawn promise leaves a gap. The [third](third-audit.md) and [fourth](fourth-audit.md) audits say which of them were checked under faults, and how.
 
 ## B: Brief
 
@@ -27,9 +27,9 @@ Ids are stable; a withdrawn promise leaves a gap. The [third audit](third-audit.
 | G5 | Submissions, terminal states, result files, tables, views, deletions, users, pools, audit events and worker registrations and removals are durable before they are acknowledged. | docs/guarantees.md: Durability boundary |
 | G6 | Clocks affect only how soon Waybill reacts, never a guarantee. | docs/guarantees.md: Guarantees |
 | G7 | Uncommitted result files are deleted when their query ends and 10 s later, and by a sweep 10 s after a coordinator becomes leader and every 30 minutes (the last hour's results and 200 older ones). | docs/guarantees.md: Durability boundary |
-| G8 | A worker without heartbeats receives no tasks after 3 s and is removed after `worker-timeout` (10 s); readers switch to the copies of its outputs, the others are recomputed, and if it resumes it registers as a new incarnation. | docs/guarantees.md: Worker failures |
+| G8 | A worker without heartbeats receives no tasks after 3 s and is removed after `worker-timeout` (10 s, or three times that if it lags or was recently late); readers switch to the copies of its outputs, the others are recomputed, and if it resumes it registers as a new incarnation. | docs/guarantees.md: Worker failures |
 | G9 | If live workers cannot reach each other, tasks continue on a set without a failed link, and the others are `EXCLUDED` until their links return. | docs/guarantees.md: Worker failures |
-| G10 | A slow worker is quarantined for 40 s to 640 s (at most a quarter of the workers) and keeps its outputs; once half a stage is done, a task older than 3 s and 3 times the mean gets a second attempt on an idle slot. | docs/guarantees.md: Worker failures |
+| G10 | A slow worker is quarantined for 40 s to 640 s (at most a quarter of the workers) and keeps its outputs; once half a stage is done, a task older than 3 s and 3 times the mean gets a second attempt on an idle slot, which a scan that other queries await does not need. | docs/guarantees.md: Worker failures |
 | G11 | A missing, corrupt, truncated or replaced shuffle file, or corruption in transit, is detected before any of its rows is used, and is fetched again or recomputed. | docs/shuffle.md: Failures |
 | G12 | Without a worker, queries fail with `NO_WORKERS` after 2 minutes, or up to 4 with a standby. | docs/guarantees.md: Worker failures |
 | G13 | A task gets 1 attempt for a deterministic error, 2 for an internal error, 3 for memory, 6 for its own full disk, 10 over 51 s for I/O or store errors, 20 for a missing input, 40 for an unreachable source, and 255 in all under one leader. | docs/guarantees.md: Worker failures |
@@ -51,6 +51,9 @@ Ids are stable; a withdrawn promise leaves a gap. The [third audit](third-audit.
 | G29 | A zone that is silent for under six worker timeouts loses no workers and no outputs. | docs/guarantees.md: Zones |
 | G30 | A full worker moves shuffle files to the store and serves them from there; they are deleted with their shuffle, or within 5 minutes after the worker has ended. | docs/disk-space.md: A full worker |
 | G31 | Page groups, merges, shared fetches, subdivided partitions and the division of large groups affect no result. | docs/shuffle.md: Small blocks; docs/planner.md: Large groups |
+| G32 | A worker that computes 2.5 times as slowly as the median is `EXCLUDED` for 2 minutes or more and keeps serving its outputs. At most one of 16 workers lags, and none if the buckets need every disk. | docs/guarantees.md: Worker failures |
+| G33 | A reader of a source that accepts connections but sends nothing keeps what it has fetched, and repeats its request after 20 s and 40 s before its task fails. | docs/guarantees.md: Worker failures |
+| G34 | A reader that waits for a lost output leaves its core and queue space to other stages, so it cannot block the recomputation. | docs/guarantees.md: While lost outputs are recomputed |
 
 ## R: Runs, repeated runs, outputs and orchestration
 
@@ -92,7 +95,8 @@ Ids are stable; a withdrawn promise leaves a gap. The [third audit](third-audit.
 | R35 | The report has each statement's state, error, row count and `is_reused`, with 0 CPU time and bytes if reused; a run is `CANCELED` only if the run itself was canceled. | docs/batches.md: Report; docs/clients.md: Web UI |
 | R36 | `check` plans every statement, also in subdirectories, without running it, and lists each error with its line and column. | docs/batches.md: Other commands |
 | R37 | A result beyond `--split-results` is a directory whose file names are in `ORDER BY` order. Once a user adds a file to it, the directory is theirs. | docs/batches.md: Outputs |
-| R38 | A client reads a large result from the store or copies it within S3, and falls back to the coordinator if it cannot. | docs/batches.md: Outputs |
+| R38 | A run's client reads each result from the store, or copies a large one within S3, and falls back to the coordinator if it cannot. | docs/batches.md: Outputs |
+| R39 | A rerun repeats no write because an input was rewritten with equal rows. | docs/batches.md: Late data |
 
 ## W: Writes, Iceberg commits and maintenance
 
@@ -234,6 +238,7 @@ Ids are stable; a withdrawn promise leaves a gap. The [third audit](third-audit.
 | K14 | dbt's `append` inserts, `insert_overwrite` (also in a hook) replaces the partitions that get rows, and `merge` and `on_schema_change` follow their listed options. | docs/dbt.md: Models |
 | K15 | A dbt seed or snapshot drops its staging table also after a failure, or else at its next execution, and the listed unsupported configurations are refused. | docs/dbt.md: Models |
 | C16 | Single queries that share shuffles through `reuse.group` each keep their own snapshot, errors and cancellation. | docs/reuse.md: Single queries |
+| C17 | After a failover, the scan of an unfinished wave continues from its checkpoint, so only lost or unlogged outputs are recomputed. | docs/reuse.md: Shared shuffles |
 
 ## P: PySpark
 
