@@ -1,8 +1,11 @@
 package dev.waybill.worker;
 
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
 import dev.waybill.metadata.FetchActivity;
 import dev.waybill.shuffle.ShuffleLimits;
 import dev.waybill.shuffle.SourceWaitPolicy;
+import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -44,10 +47,14 @@ final class SourceWaits {
       long intervalNanos = Math.min(MAX_POLL_INTERVAL_NANOS, nowNanos - lastCallNanos);
       lastCallNanos = nowNanos;
       waitingNanos += intervalNanos;
-      blockingNanos += isCoreBlocked.getAsBoolean() ? intervalNanos : 0;
+      boolean isOverdue = overdueWorkerIds.getIfPresent(sourceWorkerId) != null;
+      blockingNanos += isOverdue || isCoreBlocked.getAsBoolean() ? intervalNanos : 0;
       long workNanos = cpuNanos.getAsLong();
-      return blockingNanos <= MIN_BLOCKING_NANOS + workNanos
-          && waitingNanos <= MIN_TIMEOUT_NANOS + workNanos;
+      if (waitingNanos > MIN_TIMEOUT_NANOS + workNanos) {
+        overdueWorkerIds.put(sourceWorkerId, true);
+        return false;
+      }
+      return blockingNanos <= MIN_BLOCKING_NANOS + workNanos;
     }
 
     /** May be called from any thread. */
@@ -55,6 +62,12 @@ final class SourceWaits {
       return System.nanoTime() - lastCallNanos < MAX_POLL_INTERVAL_NANOS;
     }
   }
+
+  /**
+   * The sources for which a wait has timed out. The queued readers do not each repeat that wait.
+   */
+  private final Cache<Integer, Boolean> overdueWorkerIds =
+      CacheBuilder.newBuilder().expireAfterAccess(Duration.ofNanos(MIN_TIMEOUT_NANOS)).build();
 
   private final BooleanSupplier isCoreBlocked;
   private final Set<Integer> awaitedWorkerIds = ConcurrentHashMap.newKeySet();

@@ -5,6 +5,7 @@ import dev.waybill.common.memory.MemoryReservation;
 import dev.waybill.common.type.Type;
 import dev.waybill.common.vector.BatchSink;
 import dev.waybill.metadata.LocationTable;
+import dev.waybill.metadata.WorkerEntry;
 import dev.waybill.plan.expression.Column;
 import dev.waybill.plan.node.PlanStageId;
 import dev.waybill.plan.node.ShuffleRead;
@@ -27,6 +28,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads the shuffle inputs of one attempt. Closing it releases its share of the staged inputs. */
 final class TaskInputReader implements AutoCloseable {
+
+  /**
+   * Reading more sources in the store slice by slice would evict their chunks from the cache and
+   * download them repeatedly, so the task copies its input first (journal/loss-cost.md).
+   */
+  private static final int MAX_STORED_SOURCE_COUNT = 3;
 
   /** The bytes of a reader that {@code isLocalCopy} were counted when the copy was fetched. */
   private record InputReader(ShuffleReader slices, boolean isLocalCopy) {
@@ -162,7 +169,9 @@ final class TaskInputReader implements AutoCloseable {
     var range =
         new PartitionRange(task.partitionStart(), task.partitionEnd(), task.partitionsPerSlice());
     ShuffleReader directReader =
-        shared == null ? tryOpenDirectReader(fetch, range, pool, cancellationCheck) : null;
+        shared == null && (range.getSliceCount() == 1 || !hasManyStoredSources(table))
+            ? tryOpenDirectReader(fetch, range, pool, cancellationCheck)
+            : null;
     if (directReader != null) {
       return new InputReader(directReader, /* isLocalCopy= */ false);
     }
@@ -182,6 +191,11 @@ final class TaskInputReader implements AutoCloseable {
             ? resources.addResource(copier.get())
             : shared.copy().getValue(true, StagedInput.class, copier, cancellationCheck);
     return new InputReader(copy.openReader(range, cancellationCheck), /* isLocalCopy= */ true);
+  }
+
+  private static boolean hasManyStoredSources(LocationTable table) {
+    return table.getWorkers().stream().filter(WorkerEntry::isStoreHolder).count()
+        > MAX_STORED_SOURCE_COUNT;
   }
 
   /** Fetches the task's rows once, into a local copy that is ordered by slice. */

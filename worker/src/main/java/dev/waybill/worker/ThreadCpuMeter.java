@@ -27,7 +27,7 @@ final class ThreadCpuMeter {
           "shuffle-merge", ThreadKind.MERGE,
           // The carriers of virtual threads.
           "ForkJoinPool-", ThreadKind.STORE,
-          "store-upload-", ThreadKind.STORE,
+          "store-", ThreadKind.STORE,
           "GC Thread", ThreadKind.COLLECTOR,
           "VM Thread", ThreadKind.COLLECTOR,
           "C1 Compiler", ThreadKind.COMPILER,

@@ -30,8 +30,11 @@ import java.util.stream.IntStream;
  * download finds out what the store has. Thread-safe.
  */
 public final class HeldEntries {
-  /** The processor time of a scan and a shuffle, in nanoseconds per byte of an entry. */
-  private static final double UPLOAD_VALUE = 20;
+  /**
+   * The processor time that the loss of an entry costs, in nanoseconds per byte. A scan takes 20,
+   * and reads the rows of all workers, of which a small cluster has about 10.
+   */
+  private static final double UPLOAD_VALUE = 200;
 
   private static final int MAX_LISTED_OBJECT_COUNT = 16_384;
 

@@ -14,6 +14,7 @@ import dev.waybill.shuffle.FetchFailedException;
 import dev.waybill.shuffle.output.OutputSet;
 import dev.waybill.shuffle.page.Chunk;
 import dev.waybill.shuffle.page.ChunkRequest;
+import dev.waybill.shuffle.page.PartitionRange;
 import dev.waybill.shuffle.read.ChunkSource;
 import dev.waybill.shuffle.read.Futures;
 import dev.waybill.storage.store.ObjectInfo;
@@ -106,11 +107,50 @@ public final class UploadedOutputs implements AutoCloseable {
     threads.shutdownNow();
   }
 
-  /** Returns pages of the first slice of {@code request}. A cursor counts its stored chunks. */
+  /**
+   * Returns the end of the slices that one response has. A stored chunk has many slices, so reading
+   * them one at a time would download it again for each.
+   */
+  private static int selectEnd(List<StoredObject> objects, ChunkRequest request) {
+    PartitionRange range = request.range();
+    int sliceCount = 1;
+    while (sliceCount < range.getSliceCount()
+        && fitsInResponse(
+            objects,
+            request,
+            range.getSliceStart(Math.min(range.getSliceCount(), 2 * sliceCount)))) {
+      sliceCount = Math.min(range.getSliceCount(), 2 * sliceCount);
+    }
+    return range.getSliceStart(sliceCount);
+  }
+
+  /** Assumes that the partitions of a stored chunk have equal sizes. */
+  private static boolean fitsInResponse(List<StoredObject> objects, ChunkRequest request, int end) {
+    int start = request.range().start();
+    long readBytes = 0;
+    double selectedBytes = 0;
+    for (StoredObject object : objects) {
+      for (OutputIndex.Entry entry : object.index().findEntries(start, end)) {
+        readBytes += entry.byteLength();
+        selectedBytes +=
+            (double) entry.byteLength()
+                * (Math.min(end, entry.partitionEnd()) - Math.max(start, entry.partitionStart()))
+                / (entry.partitionEnd() - entry.partitionStart());
+      }
+    }
+    return selectedBytes <= request.maxBytes()
+        && readBytes <= request.maxBytes() + MAX_CACHED_CHUNK_BYTES;
+  }
+
+  /**
+   * Returns pages of the first slices of {@code request}. A cursor counts the chunks of one slice.
+   */
   private CompletableFuture<Chunk> readSlice(
       List<StoredObject> objects, OutputSet outputs, ChunkRequest request) {
     int start = request.range().start();
-    int end = request.range().getSliceStart(1);
+    int end =
+        request.cursor() == 0 ? selectEnd(objects, request) : request.range().getSliceStart(1);
+    boolean isOneSlice = end == request.range().getSliceStart(1);
     List<ChunkKey> keys =
         objects.stream()
             .flatMap(object ->
@@ -119,7 +159,9 @@ public final class UploadedOutputs implements AutoCloseable {
             .toList();
     List<CompletableFuture<List<Chunk>>> parts = new ArrayList<>();
     int keyIndex = (int) request.cursor();
-    for (long byteCount = 0; keyIndex < keys.size() && byteCount < request.maxBytes(); keyIndex++) {
+    for (long byteCount = 0;
+        keyIndex < keys.size() && (!isOneSlice || byteCount < request.maxBytes());
+        keyIndex++) {
       ChunkKey key = keys.get(keyIndex);
       parts.add(
           loadOnce(chunks, key, () -> CompletableFuture.supplyAsync(() -> readChunk(key), threads))
