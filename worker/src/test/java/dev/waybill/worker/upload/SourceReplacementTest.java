@@ -162,6 +162,14 @@ class SourceReplacementTest {
           .forEach(index -> slices.readSlice(index, batch -> addIds(batch, copiedIds)));
     }
     assertIds(copiedIds, start);
+    // One response of the store has several narrow slices.
+    var narrowRange = new PartitionRange(start, partitionCount, 1 + random.nextInt(3));
+    List<Long> narrowIds = new ArrayList<>();
+    try (ShuffleReader slices = openReader(narrowRange)) {
+      IntStream.range(0, narrowRange.getSliceCount())
+          .forEach(index -> slices.readSlice(index, batch -> addIds(batch, narrowIds)));
+    }
+    assertIds(narrowIds, start);
   }
 
   @Test
