@@ -42,6 +42,7 @@ decision may have replaced the mechanism. The [manual](../README.md#manual) desc
 - [The cost of a loss](loss-cost.md)
 - [Recomputing lost buckets](bucket-repair.md)
 - [Buckets on hosts of different speeds](uneven-hosts.md)
+- [A few much slower hosts among hundreds](lagging-workers.md)
 - [Failed and slow links](link-failures.md)
 - [The desired worker count](autoscaling.md)
 - [Reuse under faults and on several hosts](reuse-under-faults.md)

@@ -129,3 +129,12 @@ before it. And the steal delay of 1 s began again with each wave, although the s
 
 Of 300 seeds, three missed the bound before, and one does now; the mean rose from 0.932 to 0.934. Seed 295 has 0.8498, in a night of 24.34 s that the test measures
 as 25 s because it polls every second. With the exact time it has 0.873. The test is unchanged, apart from also running seed 92. The gain on real hosts was not measured.
+
+A second attempt on seed 295 sampled its idle slots every 20 ms. For 6.3% of the slot time no task could be launched, because of barriers or disk reservations; the mean of 25 such seeds is 3.0%.
+For 2.5% tasks on buckets were queued on their owners, and for 2.3% tasks waited for their preferred worker. Neither of two changes helped, so both were dropped and **the miss remains**:
+
+| 300 seeds | Slots busy: mean, mean of the worst kind, least |
+|---|---|
+| Unchanged | 0.939, 0.899, 0.8498 |
+| An unmeasured stage samples as many tasks as slots are idle | 0.938, 0.899, 0.839 |
+| A second wave may take another tenth of the disks | 0.939, 0.899, 0.8498 |

@@ -90,3 +90,29 @@ requests, and the worker reached its limit of 20,000 descriptors. Now a reader p
 broadcasts has few sources, so it still probes most of them. The sample stays, because the probes of an all-to-all shuffle otherwise grow as W². It costs a reader outside the
 sample 20 s instead of 2 to report a source that only it cannot reach. What would end the collapse is to relay a broadcast through other workers, which the incarnation promise forbids, or through the store.
 All 300 digests of the two runs are equal, and the 177 results that DuckDB computed equal it.
+
+## An overloaded source
+
+On 400 and on 1,000 workers, nearly all timeouts named one live worker or host: 827 of 832 in the terabyte night of `26d16563`, and 8,841 of 9,846 in the night on 1,000 workers. Its heartbeats continued,
+but for a minute or more it sent no byte, not even a keep-alive. The probable cause is congestion collapse. One event loop accepts, authenticates and answers all readers. If its backlog exceeds the
+timeout, it works only for readers that have left, and each of those fails its task and connects again. The coordinator heard of it only every 20 s, and quarantined the source after 38 to 77 s.
+
+| Option | Decision |
+|---|---|
+| A longer timeout | A connection that a firewall has dropped then stalls as long |
+| Wait on the same connection while probes succeed | The same |
+| **Repeat the request on a new connection with 40 s, then 80 s, and report the source meanwhile** | Built. The task keeps what it has fetched. The continuous reports let three rounds of probes quarantine the source within seconds, and its outputs get a second source |
+
+A source whose probes fail still fails its readers after 20 s. This is tested with stalled connections on one host. **The night on 1,000 workers was not repeated.**
+
+Directory entries on a cold start still grow as W²: 1.35 million, on 1,000 workers, within 69 MB of tables. Each reader of an all-to-all shuffle needs the address and incarnation of each source once, so a relay
+or the store would only move that traffic off the coordinator. Neither was built.
+
+## Late heartbeats
+
+Two live workers of that terabyte night were removed after 10 s without a heartbeat, on the two most saturated hosts, and registered again 3 and 9 s later. Their logs were not kept.
+Locally, a worker that shared its core with 30 busy loops was silent for over 3 s four times in 100 s. Three were pauses of the collector, of 2.6 to 4.4 s; such a pause takes 0.12 s on a free core. In the
+fourth, the control thread was linking code for its first use. No lock was involved. One pause was a full collection for class metadata, which a larger `MetaspaceSize` now avoids.
+
+A separate heartbeat thread would stop in the same pauses, and a longer timeout for all delays the recovery from every real power loss. An overloaded worker is late before it is silent, so one whose
+message was 2 s late has three timeouts during the next minute. Suspicion after 3 s is unchanged, so its tasks and outputs are replaced as before if others wait for them.

@@ -22,6 +22,7 @@ parts of the change below. On 400 workers, with 10 scans and 700,000 tasks, the 
 - **Speed** is a worker's time for tasks on buckets, relative to the mean of their stages. Hashing makes those tasks equal.
   Waits for other workers do not count, and a task counts as at most 8 times the mean, so that a frequent key does not move
   from worker to worker. A speed changes only by 30% or more. Otherwise the noise of 400 estimates would always move something.
+  It [now comes from all tasks](lagging-workers.md).
 - **Ownership that follows each steal** needs no estimate, but the end of every pass would move buckets at random. Not built.
 - **Replicas are no longer logged.** The owner always has its own copy now. A replica is unpinned, so it cannot fill a disk.
 - Stealing used to count every pending task at each tick, 25 million bits a second at 1 TB. It now looks at one bucket per owner,

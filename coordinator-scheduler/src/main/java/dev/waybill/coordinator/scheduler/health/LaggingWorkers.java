@@ -14,7 +14,7 @@ import java.util.WeakHashMap;
 /**
  * Excludes the few workers that are several times slower than the median. Every reader waits for
  * their outputs, and their requests, broadcasts and compilation do not shrink with their share, so
- * they cost a large cluster more than they contribute (journal/uneven-hosts.md).
+ * they cost a large cluster more than they contribute (journal/lagging-workers.md).
  *
  * <p>Such a worker keeps serving its outputs. When its exclusion ends it receives tasks again, but
  * owns no buckets until those tasks show that it has recovered.

@@ -19,7 +19,7 @@ public final class WorkerSpeeds {
 
   /**
    * A new speed moves buckets and divides their ranges, so it requires this task time per slot and
-   * this change. Smaller differences are left to task stealing (journal/uneven-hosts.md).
+   * this change. Smaller differences are left to task stealing (journal/lagging-workers.md).
    */
   private static final double MIN_SPEED_EVIDENCE_NANOS = 30e9;
 
