@@ -29,10 +29,8 @@ public final class JoinEstimator {
   /** The columns of both inputs in the pairs that match. */
   private final Map<Column, ColumnEstimate> matchedColumns = new LinkedHashMap<>();
 
-  private final int keyCount;
   private double pairSelectivity = 1;
   private double leftKeyCoverage = 1;
-  private double rightKeyCoverage = 1;
 
   private JoinEstimator(Estimate left, Estimate right, List<Expression> conditions) {
     this.left = left;
@@ -51,7 +49,6 @@ public final class JoinEstimator {
         equalities.add(equality);
       }
     }
-    keyCount = equalities.size();
     applyEqualities(equalities);
     if (!equalities.isEmpty()) {
       repeatMatchedRow(left, Lists.map(equalities, Joins.Equality::left), right);
@@ -140,7 +137,6 @@ public final class JoinEstimator {
       leftSourceRowCount = Math.max(leftSourceRowCount, leftKey.sourceRowCount());
       rightSourceRowCount = Math.max(rightSourceRowCount, rightKey.sourceRowCount());
       leftKeyCoverage *= estimateCoverage(leftKey, rightKey);
-      rightKeyCoverage *= estimateCoverage(rightKey, leftKey);
       if (!equality.isNullSafe()) {
         pairSelectivity *= (1 - leftKey.nullFraction()) * (1 - rightKey.nullFraction());
         restrictKey(equality.left(), leftKey, rightKey);
@@ -172,20 +168,7 @@ public final class JoinEstimator {
     return Math.min(leftKeyCoverage, right.rowCount() * pairSelectivity);
   }
 
-  /** Repeating the matched rows of {@code input} adds no values to its columns. */
-  private void limitDistinctCounts(Estimate input, double keyCoverage) {
-    for (Column column : input.columns().keySet()) {
-      matchedColumns.computeIfPresent(
-          column, (_, estimate) -> estimate.limitDistinctCount(input.rowCount() * keyCoverage));
-    }
-  }
-
   private Estimate estimateInnerJoin() {
-    // The product of the coverages of correlated keys is too small.
-    if (keyCount == 1) {
-      limitDistinctCounts(left, leftKeyCoverage);
-      limitDistinctCounts(right, rightKeyCoverage);
-    }
     return new Estimate(getPairCount(), left.maxRowCount() * right.maxRowCount(), matchedColumns);
   }
 

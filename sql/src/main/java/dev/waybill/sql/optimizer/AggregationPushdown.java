@@ -352,7 +352,9 @@ final class AggregationPushdown {
         CostModel.getAggregationCost(1, estimate.getWidth(demand.keys()), calls.size());
     return estimate.rowCount() > CostModel.SINGLE_TASK_ROW_COUNT
         && Aggregates.hasNarrowStates(calls)
-        && demand.rowCost() > MIN_SPECULATIVE_COST_RATIO * aggregationCost;
+        && demand.rowCost() > MIN_SPECULATIVE_COST_RATIO * aggregationCost
+        // The merged groups would hide a frequent key whose unmerged rows one task has to read.
+        && demand.keys().stream().noneMatch(key -> context.hasOversizedGroup(node, List.of(key)));
   }
 
   private double getPlainRowCost(PlanNode node, Demand demand, Consumer consumer) {
