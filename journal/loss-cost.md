@@ -77,6 +77,51 @@ The **simulated** terabyte night, with half of its queries, a loss every 18 s an
 1.40 and **1.36 times**, one seed each. Uploading 1,056 GB of buckets is 57 s of those 134, and tasks take 7% longer. The simulation does not compress them.
 These runs dispatched once per 20 or 30 ms instead of after each event, to end within minutes.
 
+## Readers that wait, and uploads that pay
+
+`26d16563` took 1.43 times as long with losses on 32 workers, 1.39 with a notice, and 1.50 on 400. Its profiles show three causes.
+
+| Evidence | Cause |
+|---|---|
+| 24,540 failed attempts on 400 workers. One stage of 1,172 tasks failed 1,576 times, and took 260 s instead of 17 | A worker's queue held readers of one stage. Two waited, and failed after 0.5 s because they kept the core from the third, which then did the same |
+| Stages on buckets waited 60 to 100 s for their input | Unless other workers were idle, the replacement downloaded and recomputed its buckets one at a time, for longer than until the next loss |
+| With a notice, 490 slot-seconds were recomputed, but the workers used 3,350 CPU-seconds more | 195 GB of additional transfers took 1,900 in the store's and other threads, and new JVMs 800 |
+
+A further 3,738 attempts timed out after 20 s on [one slow host](uneven-hosts.md), which no loss caused.
+
+| Question | Options | Decision |
+|---|---|---|
+| What happens to the queued readers of a lost output? | They start and fail; the leader withdraws them; **they stay queued, and other stages pass them** | The leader cannot know which have started. It only stops counting them as load, so that the worker receives other tasks |
+| Who repairs a lost worker's buckets? | Its replacement and idle workers; **also busy workers, beyond 3 s of the owner's time** | A bucket may then be downloaded twice, but its readers wait for one download instead of 20 |
+| How is a copy uploaded? | By the S3 client; **with a presigned URL** | The client hashes the body and writes 8 KB at a time. Buckets and shuffles have their own checksums; results keep the client |
+| When is a layout stored? | After any removal or drain; **if one loss is expected while it is read** | See below |
+
+| CPU-seconds per GB uploaded, on loopback, one run | S3 client | Presigned |
+|---|---|---|
+| Objects of 12 MB; the first 300 MB in a new JVM | 3.5; 8.8 | 1.8; 5.8 |
+| Objects of 1 MB; the same | 5.0; 10.7 | 2.7; 6.5 |
+| Writes to the socket per MB | 127 | 8 |
+
+**The evidence for storing buckets.** The terabyte night without faults uploaded 980 GB because two workers had been removed. Both returned within 9 s with their disks, before the first bucket existed.
+A lower confidence bound of the rate would not have helped: two losses in 100 s predict four more even at 90%. So only a cache that stays away counts, simultaneous losses are one event, and the latest event is left out.
+The expected losses are that rate times the layout's remaining time, which is extrapolated from its ended readers. A drain of less than a quarter copies its buckets to their new owners instead.
+
+On real hosts, one run each, with equal digests. Both builds also have other changes, and the hosts differ from the earlier ones, so the gains are not separated.
+
+| | 32 workers, `26d16563` | 32 workers, `cbda9078` | 130 workers and a killed leader, `1ccdae39` |
+|---|---|---|---|
+| Makespan without and with losses, s | 620, 886: 1.43 | 442, 588: **1.33** | 296, 389: **1.32** |
+| Slots waiting for the network, without and with losses | 12%, 18% | 4%, 7% | |
+| Slot-seconds of aborted attempts; of recomputation | 653; 2,436 | 125; 1,552 | 765; 969 |
+| Additional CPU-seconds of the store's and other threads | 1,630 | 960 | 1,340 |
+
+**The simulation did not resolve these changes.** With a third of the queries on 12 workers and a loss every 2.6 s, it took 687 s before, 652 s with the waiting readers, and 670 s with the spread repairs too.
+With a sixth on 32 workers, failed fetches fell from 1,136 to 338, but the makespan rose from 1,098 to 1,164 s, with 2.5 times the uploads. Each is one seed. It has no cost per slice either, and so missed
+[the repeated downloads of stored outputs](bugs/stored-chunks-are-downloaded-per-slice.md).
+
+**Wrong guesses.** I took the time of the "other" threads for uploads, as the table above does. Uploads were counted with the store's threads, and the others read stored shuffles.
+And since a stalled stage no longer counted as blocking its worker, each queued reader of a source that the leader did not replace waited its own 20 s. After one such timeout the others now fail early.
+
 ## Tried without gain
 
 | Attempt | Result |
