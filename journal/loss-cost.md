@@ -87,7 +87,7 @@ These runs dispatched once per 20 or 30 ms instead of after each event, to end w
 | Stages on buckets waited 60 to 100 s for their input | Unless other workers were idle, the replacement downloaded and recomputed its buckets one at a time, for longer than until the next loss |
 | With a notice, 490 slot-seconds were recomputed, but the workers used 3,350 CPU-seconds more | 195 GB of additional transfers took 1,900 in the store's and other threads, and new JVMs 800 |
 
-A further 3,738 attempts timed out after 20 s on [one slow host](uneven-hosts.md), which no loss caused.
+A further 3,738 attempts timed out after 20 s on [one slow host](link-failures.md), which no loss caused.
 
 | Question | Options | Decision |
 |---|---|---|

@@ -23,6 +23,8 @@ final class SimulatedStore implements ObjectStore {
 
   final NavigableMap<String, byte[]> objects = new TreeMap<>();
 
+  String uri = "/store";
+
   double faultProbability;
 
   /** Hides later epochs from a log writer, which removes the fence that survives compaction. */
@@ -41,7 +43,7 @@ final class SimulatedStore implements ObjectStore {
 
   @Override
   public String getUri() {
-    return "/store";
+    return uri;
   }
 
   @Override
