@@ -45,6 +45,10 @@ change the format of logged plans, while an aggregate that bypasses itself looks
 Two changes address TPC-DS 72, and only the final table measures them. The estimator assumed that the 365 selected days were a random part of the calendar, because the inventory has only 261 distinct dates; it now
 uses the range of those dates. And a broadcast of millions of rows, which one thread per worker builds, was compared with shuffling the whole probe input instead of what its runtime filter leaves.
 
+**Two mistakes, which `NightPlanningTest` found at 40 TB.** A speculative aggregate before the shuffle of a frequent key made the merged groups look evenly spread, so the join lost its skew split and one task
+would have read 74 GB; keys with an oversized group are now excluded. And bounding a join's distinct counts by its matched rows, which I had added for TPC-DS 72 and which did not help it, put 15 GB into one task of the same query; it is reverted.
+The figures above are from before both corrections.
+
 ## Decoding
 
 In TPC-DS, runs of dictionary ids and the 4.5% NULLs of each column were 15% of the tasks' samples. Both cost a mispredicted branch per run. `RleDecoder` now stores 16 values per short run whatever its length,
