@@ -6,10 +6,12 @@ ScalarTest and RelationTest also pass on Spark 4.1's own Connect server.
 import ctypes
 import datetime
 import decimal
+import faulthandler
 import os
 import pathlib
 import random
 import re
+import signal
 import socket
 import subprocess
 import tempfile
@@ -320,6 +322,10 @@ class IsolationTest(SessionTestCase):
         self.spark.conf.set("spark.waybill.python.timeout", "1s")
         with self.assertRaisesRegex(PythonException, "(?s)exceeded python.timeout"):
             self.call_function(sleep_forever)
+
+    def test_prints_no_stack_on_a_sigterm_from_outside(self):
+        # Printing the stack of a running thread can crash the process, which would then not be retried.
+        self.assertEqual(self.call_function(lambda: str(faulthandler.unregister(signal.SIGTERM))), "False")
 
     def test_kills_the_orphaned_descendants_of_a_crashed_function(self):
         def start_orphan():

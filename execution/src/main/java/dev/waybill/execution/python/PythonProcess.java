@@ -126,7 +126,9 @@ final class PythonProcess implements AutoCloseable {
   /** Makes the process print the stack of its function and exit, and kills it if it does not. */
   void stopProcess() {
     process.descendants().forEach(ProcessHandle::destroyForcibly);
-    process.toHandle().destroy();
+    if (process.isAlive()) {
+      sendSignal("USR1", process.pid());
+    }
     CompletableFuture.delayedExecutor(EXIT_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
         .execute(() -> process.toHandle().destroyForcibly());
   }
@@ -165,12 +167,21 @@ final class PythonProcess implements AutoCloseable {
   private void killGroupAfterExit() {
     try {
       process.waitFor();
-      new ProcessBuilder("/bin/sh", "-c", "kill -s KILL -- -" + process.pid())
+      sendSignal("KILL", -process.pid());
+    } catch (InterruptedException e) {
+      LOGGER.warn("Cannot kill the process group {}: {}", process.pid(), e.toString());
+    }
+  }
+
+  /** A negative {@code processId} names a process group. */
+  private static void sendSignal(String signalName, long processId) {
+    try {
+      new ProcessBuilder("/bin/sh", "-c", "kill -s %s -- %d".formatted(signalName, processId))
           .redirectError(ProcessBuilder.Redirect.DISCARD)
           .start()
           .waitFor();
     } catch (IOException | InterruptedException e) {
-      LOGGER.warn("Cannot kill the process group {}: {}", process.pid(), e.toString());
+      LOGGER.warn("Cannot send SIG{} to process {}: {}", signalName, processId, e.toString());
     }
   }
 

@@ -87,7 +87,8 @@ def main() -> None:
     # A forked process that kept the pipes open would hide the end of this one from the worker.
     os.register_at_fork(after_in_child=lambda: [os.dup2(null_device, pipe) for pipe in pipes])
     faulthandler.enable(all_threads=False)
-    faulthandler.register(signal.SIGTERM, chain=True)
+    # Printing the stack of a running thread can crash, so SIGTERM from outside must not do that.
+    faulthandler.register(signal.SIGUSR1, chain=True)
     with open(pipes[0], "rb") as requests, open(pipes[1], "wb") as responses:
         try:
             waybill_sandbox.limit_process(memory_bytes, pipes)
