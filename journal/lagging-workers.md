@@ -48,6 +48,20 @@ and no heartbeat or fetch timed out. These runs therefore measure only the chang
 
 The simulation cannot check the exclusion: it has no cost per request, and does not charge a source for serving. With one of 8 workers at a quarter of the speed it gives 1.01 before and after.
 
+### One worker at a quarter of the speed
+
+Six real workers of `78103478` ran the night at scale 8 on three cores. Signals let each run for 40 of every 80 ms, and the slow one for 10. Its lost capacity accounts for 1.14 times the makespan.
+All six nights had equal digests.
+
+| Pair | Equal workers, s | One slow worker, s | Beyond the lost capacity |
+|---|---|---|---|
+| 1 | 115 | 170 | **1.30; the target is 1.1** |
+| 2 | 242 | 204 | No ratio |
+| 3 | 213 | 229 | No ratio |
+
+Other programs used those cores during the last two pairs, with a load of up to 330 on 32 cores. In the first pair, the slots spent 64 s more in dispatch, 43 s more waiting for
+planning and 41 s more for the network. The slow worker's pauses of 70 ms probably lengthen every round trip, which a slow host would not do. Six workers are too few for an exclusion.
+
 ## Wrong guesses
 
 - **The price of requests should also bind idle workers.** The night's end then waited for single owners, which cost 7 s.
