@@ -68,3 +68,13 @@ One pair in 50 has another form and ends the vector loop, and the Vector API can
 
 [Earlier compilation](jvm.md#large-workers) took a third off the CPU time of the first queries. Sampling all columns of a run at its start, as for remote tables, changed nothing measurable:
 the first stages of 27 queries started after a total of 4.7 and 5.3 s instead of 5.8 and 5.3, and the first query took 4.5 and 5.3 s instead of 4.2 and 3.2 (a busy host).
+
+## What stands in the way
+
+| Target | Obstacle and its measurement |
+|---|---|
+| TPC-H at twice DuckDB's speed | At scale 10, Snappy is 37% of the tasks' samples and reading the page cache 11%, and the vector decoder above was slower. Scans are 86%, so free operators would not halve the time |
+| TPC-DS at twice DuckDB's speed | Snappy is 22% and the page cache 10% in 44 queries. Planning took 9 to 10% of the slot time and stage tails 16% at `26d16563`; neither was changed. Queries such as 4 and 11 scan a fact table once per year |
+| No slower query over a second | A new cluster starts its first stage after 0.8 to 1 s, and its first three queries still compile. Repeated, TPC-H 1 and 10 and TPC-DS 1, 10 and 11 matched or beat DuckDB's first round |
+| The night at 50% of the release's CPU time | These changes saved nothing there: 139.8 CPU-seconds with both builds at scale 8, and 149.7 against 150.6 with network prices. It reads buckets, and its [roofline](roofline.md) has no operator above a fifth of the time |
+| The second workload at 60% | Not measured again. [Its profile](night-on-one-host.md#the-second-night-again) has no method above 3% |
