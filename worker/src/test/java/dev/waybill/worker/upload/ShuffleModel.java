@@ -9,6 +9,7 @@ import dev.waybill.shuffle.output.OutputWriter;
 import dev.waybill.shuffle.page.PageGroups;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.IntSupplier;
@@ -78,6 +79,11 @@ final class ShuffleModel {
   void writeMap(int mapIndex, SplittableRandom random, OutputWriter writer) {
     int[] ids = IntStream.range(firstIds[mapIndex], firstIds[mapIndex + 1]).toArray();
     Collections.shuffle(Ints.asList(ids), random);
+    if (random.nextInt(4) == 0) {
+      // A task that keeps the key of its input writes slice by slice, so runs end inside groups.
+      int sliceWidth = choose(random, 1, 16);
+      Ints.asList(ids).sort(Comparator.comparingInt(id -> partitions[id] / sliceWidth));
+    }
     for (int start = 0, end; start < ids.length; start = end) {
       end = Math.min(ids.length, start + random.nextInt(1, Batch.MAX_ROW_COUNT + 1));
       int[] batchIds = Arrays.copyOfRange(ids, start, end);
