@@ -41,3 +41,6 @@ New workers compile their code again and download every bucket, which by my esti
 ## The state `store` on local files
 
 A task that commits a result file synchronizes it and each directory above it, and no other task took its thread meanwhile, as one does during a request to S3. That wait is now reported to the worker's threads.
+
+In first nights at scale 6 on one worker of four threads, with a disk shared by other programs, the state fell from 5.3, 4.8 and 1.8 slot-seconds to 1.2, 1.2 and under 1, in alternated runs. In the last run, 88% of the
+threads' waits for the store were in stages that write results. The host's load hid any effect on the makespan. The night at scale 40 on 32 cores, where the state was 15% of the slot time, was not repeated.

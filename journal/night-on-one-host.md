@@ -160,4 +160,4 @@ so it does not isolate the cost of the rules for large groups. Answers were not 
 
 [The manual](../docs/performance.md#one-host) has each run. The night takes 78% of the release's CPU time, and the second night 99%; its regression is gone without a single cause having been found.
 TPC-H at scale 100 is 1.13 times as fast as DuckDB 2.0, and TPC-DS 1.55 times. Stage tails take 11% and 16% of their slot time, and planning 9 to 10%.
-TPC-H's tasks took 636 CPU-seconds, against 576 above on another host; that possible regression was not isolated. The night's slots wait 15% of the time for the store, which was not investigated.
+TPC-H's tasks took 636 CPU-seconds, against 576 above on another host; that possible regression was not isolated. The night's slots wait 15% of the time for the store, probably to [synchronize result files](next-night.md#the-state-store-on-local-files).

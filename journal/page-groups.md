@@ -138,4 +138,4 @@ An independent tester (a model) then read the writer, the index, merges, trimmin
 groups, sparse and skewed partitions, row widths, memory limits, merges, unaccepted attempts, ranges of maps, local copies, uploads, and losses between two slices. It also trims responses, which a server does
 only for a peer on another host, so that no cluster on loopback addresses ever had.
 
-With the repeated page restored, 10 of its first 100 seeds fail, and 4 with the omitted one. Both fail among the 25 seeds of the test suite. `-Dwaybill.shuffle.count=N` runs more.
+With the repeated page restored, 14 of its first 100 seeds fail, and 7 with the omitted one. Both fail among the 25 seeds of the test suite. `-Dwaybill.shuffle.count=N` runs more.

@@ -55,3 +55,21 @@ of JSON in 764 MB. DuckDB 1.5 ran once, 35 minutes earlier, and its aggregates w
 
 The pass alone takes 300 to 340 ns per CSV row instead of 360 to 420 there, and its profile is flat: splitting 28%, verifying values 32%, finding the block's end 12%, reading 8%.
 **A first query still takes at least twice DuckDB's processor time.** It reads the file twice in a new JVM, so no faster pass can close the gap. Only a pass that also keeps the parsed columns could.
+
+## By column
+
+`CsvSeparators` marks a buffer's separators in a bitmap, so that the end of a field costs one load. `CsvFields` retains up to 512 records, and both passes parse them one column at a time with the same loop.
+A JSON name now includes the punctuation around it, so one comparison passes from a value to the next. The first pass counts the line breaks of a buffer without quotes instead of visiting them.
+These changes were not timed separately. Both builds gave equal profiles, values and error messages for 4,000 random files, of which 1,752 were refused.
+
+Worker or process CPU-seconds with four threads, on a shared EPYC host; three alternated clusters per build. The files have 8 million rows of 7 columns: 559 MB of CSV, and 1,087 MB of JSON. Both builds' results were equal; DuckDB's were not compared.
+
+| First query; second query | CSV | JSON Lines |
+|---|---|---|
+| Before | 8.6 to 9.0; 2.2 to 2.5 | 12.4 to 13.1; 3.2 to 3.6 |
+| **Now** | 8.1 to 8.9; 1.9 to 2.0 | 9.8 to 11.4; 2.6 to 3.3 |
+| DuckDB 1.5 | 3.1 to 3.5; 2.7 to 3.2 | 4.4; 4.3 to 4.9 |
+
+**Wrong guess.** I expected the first query to halve. For CSV its gain is within the noise here, and was 12% in two earlier pairs at a higher load. Later queries use a third less processor time than DuckDB's, and a first one 2.3 to 2.7 times as much.
+In a profile of the first CSV query, the first pass has 33% of the samples, the scan 29%, the compilers 18% and the planner's sample 6%. Any first query of a cluster, also of a small Parquet file, costs 0.65 s and 1.1 CPU-seconds more than its repetition.
+Parity therefore requires inferring types from a sample and planning again when a later row contradicts them. That was not built.
