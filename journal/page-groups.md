@@ -139,3 +139,7 @@ groups, sparse and skewed partitions, row widths, memory limits, merges, unaccep
 only for a peer on another host, so that no cluster on loopback addresses ever had.
 
 With the repeated page restored, 14 of its first 100 seeds fail, and 7 with the omitted one. Both fail among the 25 seeds of the test suite. `-Dwaybill.shuffle.count=N` runs more.
+3,300 seeds passed just before `6be6e86a`, which lets a stored response have several slices, and 1,200 others after it.
+
+On real processes, 10 workers of 16 threads ran five joins, windows and aggregates of sparse and skewed keys with `shuffle.upload=true`, while three workers were killed or drained.
+With the repeated page restored, a window differed from DuckDB's in 4 of 5 runs. With the fix, all 50 results of 10 runs were equal.
