@@ -157,6 +157,29 @@ Each figure is the task CPU-seconds of one run on six loaded cores, where equal 
 I was wrong that no plan had much to remove from the moving median: its window had half of the time, and most of that went to two trees. The rest is three shuffles.
 Sampling a join instead of storing it would replace one of them with a scan of about the same cost, so I did not build it.
 
+On a quiet host whose 32 hardware threads were all busy, the builds before and after these changes alternated three times. Only these three statements ran, so the
+small runs had less warm-up than in the whole set, which lowers their ratios. Results were not compared there.
+
+| Statement | 20 million events, before | After | 200 million, before | After | Ratio of medians, before and after |
+|---|---|---|---|---|---|
+| Moving median | 31.0, 32.3, 31.9 | **24.8, 25.5, 25.9** | 202, 201, 215 | 160, 169, 164 | 6.3, 6.4 |
+| Band join | 12.3, 12.2, 12.9 | 13.3, 13.9, 14.2 | 152, 164, 169 | 124, 132, 126 | 13.3, 9.0 |
+| Correlated count | 1.1, 1.1, 1.2 | 1.0, 0.9, 1.3 | 13.2, 13.3, 14.1 | 10.8, 10.5, 11.1 | 12, 11 |
+
+**On that host the moving median still misses 20 CPU-s.** The narrower bins cost the small band join 13%, which also lowers its ratio. Its matches grow 20 times.
+
+## The cost without skew
+
+The same build ran TPC-H at scale 20 and TPC-DS at scale 10 on that host, with and without the eight `optimizer.*` switches for large groups, alternately on one warm cluster.
+Reuse was off, and all results were equal. The figures are the CPU-seconds of the coordinator and the workers.
+
+| | Without | With | Ratio of medians; of means | Queries with other operators |
+|---|---|---|---|---|
+| TPC-H | 114, 106, 108 | 111, 109, 104 | 1.004; 0.99 | None |
+| TPC-DS | 150, 139, 138 | 145, 146, 139 | **1.045**; 1.007 | 6 of 103: 14.8 task CPU-s without, 14.5 with |
+
+Equal runs differ by 8%, so three pairs cannot resolve 3%. One of the six is slower beyond that noise: q51 takes 4.3 instead of 3.1 CPU-s, while q88 takes 1.3 instead of 2.5.
+
 ## The longest tasks of the terabyte night
 
 The night of `26d16563` had 20 stages with a task over 60 s, and the longest took 144 s. The report keeps the three longest tasks and the last one of every stage. None of those was large:
@@ -171,6 +194,8 @@ The night of `26d16563` had 20 stages with a task over 60 s, and the longest too
 
 So no plan was changed for them. Four are in stages of 90 to 180 tasks that write results, and [wider stages](stage-width.md) would halve those for four times the requests,
 in a night whose slots already waited 29% of their time for the network.
+
+With `cc409c10` the longest task took 100 s, of which it computed under one. No recorded task had more than 11.6 CPU-s or 404 MB. Those over 60 s waited for the network in a fill, for one overloaded worker, or for the store.
 
 ## Frequent values
 
