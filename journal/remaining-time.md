@@ -177,12 +177,27 @@ No constant was fitted, but these nights chose the structure. An estimate above 
 | The second night at scale 8 | 7 of 14 | 5 of 14 | +14 to +277% |
 | Its next night | 8 of 10 | 8 of 10 | −11 to +37% |
 
-In the first half of the real nights, the greatest estimate fell from 140 to 4,000 times the true time to at most 2.5 times. **The target is still missed**: narrowly without losses, and clearly with
-them and on short first nights, whose code is compiled until half-time.
+In the first half of the real nights, the greatest estimate fell from 140 to 4,000 times the true time to at most 2.5 times.
+
+Later nights on real hosts then ran this estimator, on builds whose fills and shuffles had become faster. These are their recorded estimates:
+
+| Night | Within 25% | Errors | Greatest early estimate |
+|---|---|---|---|
+| Loaded, 442 and 485 s | 5 of 10, 7 of 10 | −47 to +30% | 3.9 times |
+| 130 workers, 296 s | 4 of 7 | −4 to +69% | 4.6 times |
+| Terabyte, 400 workers, 688 s | 7 of 15 | −5 to +58% | 2.2 times |
+| 130 workers with 15 losses, 389 s | 7 of 8 | −6 to +59% | 4.1 times |
+| Loaded, with 19 and 25 losses | 6 of 13, 3 of 17 | −72 to −6% | 2.9 times |
+
+Rebuilt states of these and two more nights give 51 of 99 samples to the old estimator and 47 to the new one. So **the early estimates are fixed, the gain from half-time on did not carry over, and the target is missed.**
+The replay also flatters both, because it gives all tasks of a stage the same cost.
+
+The run page suggests why stages on buckets are overpriced. While buckets are filled, tasks compute for about 40% of their slot time and wait for a core about as long. In the last
+pass, no fill remains, and they compute for up to 80%. So a slot-second is not a constant unit of work. Pricing in CPU time, with a predicted share of the cores, was not tried.
 
 ## Open
 
-- Unstarted stages on buckets cost about a quarter less than earlier ones suggest, and those that also read a shuffle up to three times more. The errors often cancel.
+- Unstarted stages on buckets cost a quarter to 40% less than earlier ones suggest, and those that also read a shuffle up to three times more. The errors often cancel.
 - In the last fifth of a night with losses, a quarter of the slots does no useful work, and the estimate is too low.
 - A run that ends in one task that is far longer than all earlier ones is always "about to end".
 - Future losses are not priced.

@@ -46,6 +46,18 @@ small frames from the page cache.
 With 400 simulated workers and 200 running queries, the coordinator's heap after a full collection was 103.8 MiB with the profile and
 97.7 MiB without. The profile took 100 of the scheduler's 1,718 samples, about 6 µs per task.
 
+Later, CPU-time samples, which include system calls, were taken in three nights at scale 8 on four workers of one thread, on a loaded host:
+
+| Makespan | In the workers | In the coordinator | Share of all processes' CPU time |
+|---|---|---|---|
+| 56 s | 0.65 of 254 s | 1.70 of 53 s | 0.76% |
+| 92 s, host load about 150 | 1.29 of 356 s | 3.08 of 81 s | 1.00% |
+| 127 s, host load about 240 | 1.31 of 338 s | 3.27 of 73 s | 1.11% |
+
+The coordinator's part is mostly the estimate of the remaining time and the descriptions of stages, which grow with the elapsed time. It matters
+only on so small a cluster. The workers' part is 0.3 to 0.4%. After a terabyte night on 400 real workers, the coordinator's 397 largest classes had 63 MiB
+in all, and all arrays of numbers, which hold the profile, 5.2 MiB.
+
 ## Naming the cause
 
 | Attempt | What went wrong | Now |

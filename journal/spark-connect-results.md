@@ -52,6 +52,7 @@ A quiet host of 32 cores, 3 task threads each, new servers for each run. Medians
 | After | 0.68 | 0.89 | 1.01 | 2.57 | 5.75 | 2.24 |
 
 A third run of the old build exceeded its timeout while it wrote the input. The change itself gains 0.1 s, so most of the difference to 1.7 is the host.
+At a load average of 260, the new build took 8.4 s and Spark 16.1: a ratio of 1.92.
 The first call of a new server takes 5.2 to 7.4 s, and Spark's 10.5 to 14.1 s.
 
 The client copies each message four times, once only to format a debug message that it does not log. Its stream and conversion take 1.9 s, so

@@ -55,6 +55,8 @@ The page was then drawn from the report and events of a terabyte night with 300 
 | 210 concurrent queries shared 180 pixels, in no order | A row has 2 pixels, and rows are sorted by their first query's end |
 | "8565.0 min" of slot time | Hours |
 
+Screenshots of the API responses of two later real nights, on 130 and 400 workers, needed no further change.
+
 ## Tests without timers
 
 The browser tests waited for real refresh timers, and one moved the lease with SIGSTOP, so a loaded machine changed what they saw.
