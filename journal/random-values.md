@@ -41,7 +41,7 @@ was rejected, because a single action is always consistent. Equal values need th
 **A cache between two actions** was the refusal that ordinary jobs met: 34 of 60 random sequences of `cache`, `unpersist` and actions over two draws. The session now also records which caches
 the first action read, and a later one translates the draw again without any other. The objection to that was that the input can have other rows than its cache. So a query first compares
 the sums of their row hashes, and only a difference is refused. Another writer's commit between that query and the action is not noticed. The draw gains nothing from the cache, and computes its input twice.
-The same sequences found that a draw stayed refused after `unpersist`, if another draw had read the cache in between.
+A draw is also no longer refused after `unpersist`, if another draw had read the cache in between. 300 such sequences now pass, with equal values in every action.
 
 **Stored functions** are catalog entries of the kind view, named `name()`. Ordering, rights, temporary scopes and repeated runs
 therefore needed no rule of their own. The same inliner expands `uuid()` and the time windows from SQL templates.

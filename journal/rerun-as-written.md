@@ -61,7 +61,7 @@ Three more duplicates had one cause: the comparison took any difference of an in
 |---|---|
 | The file writes a directory after reading it | A table that the run writes later was already exempt. A directory was not, because its input name has format options and its written name has none. One function, `isTarget`, now relates the two, also for subdirectories |
 | An unread column is renamed or dropped | The history is followed through every `ALTER TABLE`. The rows differ only if a name now has another field id |
-| `VACUUM` expires the history of that maintenance (found while reading the code) | The input cannot be compared, so the repetition is refused instead of appending, unless a rerun has stored its row digest |
+| `VACUUM` expires the history of that maintenance (found while reading the code) | The input cannot be compared, so the repetition is refused instead of appending, unless a rerun has stored an equal row digest |
 
 An input's id now has its snapshot, so another engine's compaction of a REST table is followed too. Other rewrites of equal rows, such as those of
 plain files, cannot be recognized without [reading the rows](row-digests.md).
@@ -78,7 +78,7 @@ needed no log field, but would have appeared in users' directories.
 
 ## Size
 
-The target was 2,000 lines fewer than the release. **It is missed: 5,320 lines became 4,358, which is 962 fewer.** Two earlier figures, 1,594 and 1,080, had no fixed list of files.
+The target was 2,000 lines fewer than the release. **It is missed: 5,320 lines became 4,358, which is 962 fewer.** With [row digests](row-digests.md), these files have 4,423 lines at `cc409c10`, and two new ones 299, so 598 fewer remain. Two earlier figures, 1,594 and 1,080, had no fixed list of files.
 
     names='Repetition(Rules|Preview|Check)|RerunKeys|RepeatedWrites|WriteTarget|(Written|Pending)Versions|SupersededInputs'
     names+='|Input(Comparer|Comparison|ContentIds|Identity)|CommittedWrites|Statement(History|Resolver)|Version1Queries'

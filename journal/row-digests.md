@@ -11,7 +11,9 @@ delivered the same rows again, or a compaction followed a load of another day, t
 | Compute the digest in the write's own scans | Rejected. Runtime filters and `LIMIT` skip rows, depending on the plan |
 | A query of its own over the normalized plan's scans | Chosen |
 
-The digest has the count and the sum of the 63-bit hashes of the rows that pass the filters directly above each scan, over the columns that the statement uses.
+The digest has the count and the sum of the 63-bit hashes of the whole rows that pass the conditions by which each scan selects files.
+The first version covered only the used columns of the rows that pass all of the scan's filters. 14 of the model's 2,000 seeds rejected that: a `DELETE` or `UPDATE` was reused
+after late data that it would have ignored. No row was wrong, but the contract calls that input changed, and the rest of its file then has to run again.
 It does not cover the position of a row, from which random values derive. Values that SQL considers equal, such as `0.0` and `-0.0`, have one hash.
 
 **It needs no log record.** A digest is a function of the statement and the selected files, so it is stored under a key that derives from both. The files' id

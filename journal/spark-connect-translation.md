@@ -59,6 +59,9 @@ which counts a respelled input as its own product, and two operators that produc
 Seeds 1,300,000 to 1,304,999 found one more difference. In a filter or sort of an aggregation, a column of another DataFrame does fall back to its name: to a key, to
 the argument of a further aggregate, and to an output such as `max("a").alias("a")`. Two such fallbacks are still refused: to a key with an alias, and in a sort after such a filter.
 
+Seeds 1,200,000 to 1,204,999 were used for no change. At `cc409c10`, 3,943 are equal, also in nullability, 1,049 are refused by both, and Spark fails on 7. None has other rows, names or types.
+Spark refuses 1 that Waybill runs: a filter that reads a replaced column, and in a lambda names its replacement, which Spark then finds ambiguous.
+
 321 short jobs in the style of public ones found what the generator cannot, because it has no files and compares multisets: a
 [sorted write that lost its order](bugs/sorted-dataframe-written-unsorted.md), [a schema per path](bugs/paths-of-one-read-have-their-own-schemas.md), and a refused
 `df["*"]` after a join with the frame's own aggregate.
@@ -81,6 +84,8 @@ Now 1,343 pass. The two counts of `randomSplit` had passed by chance, and are no
 
 With `observe` and `LAST_WIN`, 1,349 of 1,547 pass, 188 are refused, and 5 print Waybill's plan. The other 5 are the two of `stddev`, the two of `randomSplit`,
 and the nullability, which is the only one that Spark determines, and is [now derived](spark-nullability.md).
+
+At `cc409c10`, 1,350 pass, which is 99.3% of the 1,359 without a refusal. The other 9 are the plans and those four values.
 
 23 further jobs, written in the style of production ones, had equal rows, types and nullability. One name differed: `max(ctx.os)` had lost its struct, like the name of a table.
 

@@ -22,6 +22,7 @@ import dev.waybill.plan.node.PlanNode;
 import dev.waybill.plan.node.Project;
 import dev.waybill.plan.node.Scan;
 import dev.waybill.plan.node.Union;
+import dev.waybill.sql.cost.FilePruner;
 import dev.waybill.sql.frontend.AnalyzedStatement;
 import dev.waybill.sql.rewrite.Aggregates;
 import dev.waybill.sql.rewrite.ColumnAllocator;
@@ -41,8 +42,8 @@ import java.util.stream.Stream;
 
 /**
  * Computes digests of the rows that a statement reads from its inputs, which do not depend on their
- * files or their order. They cover the columns that it uses, and the rows that satisfy its own
- * conditions on each table.
+ * files or their order. They cover all columns of the rows that satisfy the conditions by which it
+ * selects files.
  */
 final class RowDigestQueries {
   /** A row per scan has the input's name, its columns, its row count and the sum of row hashes. */
@@ -67,9 +68,15 @@ final class RowDigestQueries {
         List.of(),
         (scan, conjuncts) -> {
           if (inputNames.contains(scan.tableName().toLowerCase(Locale.ROOT))) {
-            tables.put(
-                scan.tableName(), Objects.requireNonNull(statement.tables().get(scan.tableName())));
-            branches.add(allocator.copyPlan(aggregateRows(scan, conjuncts, allocator)));
+            TableSnapshot table = Objects.requireNonNull(statement.tables().get(scan.tableName()));
+            tables.put(scan.tableName(), table);
+            branches.add(
+                allocator.copyPlan(
+                    aggregateRows(
+                        addUnusedColumns(scan, table, allocator),
+                        Lists.filter(
+                            conjuncts, conjunct -> FilePruner.selectsFiles(scan, conjunct, table)),
+                        allocator)));
           }
         });
     return new AnalyzedStatement.Query(
@@ -87,6 +94,18 @@ final class RowDigestQueries {
                 .forEach(row -> scansByInput.put(String.valueOf(row.getFirst()), row.toString())));
     return Maps.toMap(
         inputNames, name -> IdDigests.deriveId(scansByInput.get(name).stream().sorted().toList()));
+  }
+
+  private static Scan addUnusedColumns(Scan scan, TableSnapshot table, ColumnAllocator allocator) {
+    List<String> names = new ArrayList<>(scan.columnNames());
+    List<Column> outputs = new ArrayList<>(scan.outputs());
+    for (Field field : table.getFields()) {
+      if (!names.contains(field.name())) {
+        names.add(field.name());
+        outputs.add(allocator.createColumn(field.type()));
+      }
+    }
+    return scan.withColumns(names, outputs);
   }
 
   private static PlanNode aggregateRows(

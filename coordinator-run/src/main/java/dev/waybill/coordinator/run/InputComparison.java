@@ -85,9 +85,9 @@ record InputComparison(
     Map<String, Difference> effects = new HashMap<>(maintenanceEffects);
     earlier.forEach((name, digest) -> {
       String currentDigest = current.getOrDefault(name, InputRowDigests.UNKNOWN);
-      boolean isKnown = !List.of(digest, currentDigest).contains(InputRowDigests.UNKNOWN);
-      effects.put(name, isKnown ? Difference.CHANGED : Difference.UNKNOWN);
-      if (isKnown && digest.equals(currentDigest)) {
+      if (List.of(digest, currentDigest).contains(InputRowDigests.UNKNOWN)) {
+        effects.put(name, Difference.UNKNOWN);
+      } else if (digest.equals(currentDigest)) {
         equalIds.put(
             name, InputIdentity.parseText(write.getContentIdsByInputOrThrow(name)).tableId());
       }

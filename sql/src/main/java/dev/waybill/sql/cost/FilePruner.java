@@ -84,6 +84,14 @@ public final class FilePruner {
             partitionConditions, RangeCondition.toBoundsConditions(ranges, scan, table)));
   }
 
+  /** Returns whether {@code conjunct} can exclude files of {@code table}. */
+  public static boolean selectsFiles(Scan scan, Expression conjunct, TableSnapshot table) {
+    return !deriveRanges(List.of(conjunct)).isEmpty()
+        || Expressions.findColumns(conjunct).stream()
+            .allMatch(
+                column -> table.schema().isPartitionField(findFieldIndex(scan, column, table)));
+  }
+
   private static List<RangeCondition> deriveRanges(List<Expression> conjuncts) {
     List<RangeCondition> conditions = new ArrayList<>();
     PruningRanges.deriveConjunctionBounds(conjuncts)

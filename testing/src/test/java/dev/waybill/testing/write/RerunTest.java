@@ -220,9 +220,10 @@ class RerunTest extends WriteFixture {
           """
           ALTER TABLE s RENAME COLUMN w TO x                                                           | a reused                  | [[1], [1]]
           ALTER TABLE s RENAME COLUMN v TO x; ALTER TABLE s RENAME COLUMN w TO v                              | a executed                | [[1], [1], [2], [2]]
-          OPTIMIZE s; ALTER TABLE s ADD x INTEGER; ALTER TABLE s DROP COLUMN w; VACUUM s RETAIN 0 DAYS | a reused                  | [[1], [1]]
+          OPTIMIZE s; ALTER TABLE s ADD x INTEGER; ALTER TABLE s DROP COLUMN w; VACUUM s RETAIN 0 DAYS | a WRITE_ALREADY_COMMITTED | [[1], [1]]
           """)
-  void appendsAgainOnlyForOtherRows(String change, String expectedOutcome, String expectedRows) {
+  void appendsAgainOnlyIfTheHistoryShowsOtherRows(
+      String change, String expectedOutcome, String expectedRows) {
     runSql(
         "CREATE TABLE s AS SELECT 1 AS v, 2 AS w",
         "INSERT INTO s FROM s",
@@ -233,21 +234,6 @@ class RerunTest extends WriteFixture {
 
     assertThat(rerunFiles("a", append)).containsExactly(expectedOutcome);
     assertThat(runSql("FROM t ORDER BY v")).isEqualTo(expectedRows);
-  }
-
-  @Test
-  void refusesToRepeatAnAppendWithoutRowDigestsWhoseInputHistoryHasExpired() {
-    runSql("CREATE TABLE s AS SELECT 1 AS v", "INSERT INTO s FROM s", "CREATE TABLE t (v INTEGER)");
-    String append = "a: INSERT INTO t SELECT v FROM s";
-    runNight(1, append);
-    runSql(
-        "OPTIMIZE s",
-        "ALTER TABLE s ADD x INTEGER",
-        "ALTER TABLE s ADD y INTEGER",
-        "VACUUM s RETAIN 0 DAYS");
-
-    assertThat(runNight(1, append)).containsExactly("a WRITE_ALREADY_COMMITTED");
-    assertThat(runSql("FROM t")).isEqualTo("[[1], [1]]");
   }
 
   @Test
