@@ -79,7 +79,6 @@ At scale 4 on a shared host the fault-free night takes 24 s, so a worker lives f
 | 30% killed at once | 4 | 1.16 | 1.10 | 1.3 |
 
 At scale 1, task CPU and attempts were: the store killed for 60 s, 1.40 and 1.62; the store paused for 60 s, 1.03 and 1.00.
-Scale 48 has not been run.
 
 `de0ddd43` ran at scale 8 on six cores that other work also used, one run each. The fault-free night took 112 s and equaled DuckDB, and no finished answer of any scenario differed.
 
@@ -94,6 +93,28 @@ Scale 48 has not been run.
 
 At that rate a worker lives for 27 s. One took 9 s to register, and all tasks together got 0.7 cores. Whether the night ends with idle cores for the new JVMs is unknown.
 A kill every twentieth was stopped for lack of time after about 300 s, with 117 queries done. The drain at that rate and the outages of the store were not run.
+
+### Scale 48
+
+`0cc909fa` with the commits before it, on a quiet host with 32 cores, one run each. Only the row counts were compared. The fault-free night took 187 s, so a worker was replaced every 3.7 s. Both nights were stopped at three makespans.
+
+| | Queries done | Task CPU-seconds; 2,050 without faults | Buckets built again | Tables downloaded, GB; 14 without faults |
+|---|---|---|---|---|
+| Kills | **158** of 300 | 3,524 | 3,430 | 81 |
+| Drains | **186** of 300 | 2,777 | 152 | 29 |
+
+The drains [downloaded stored outputs repeatedly](bugs/stored-chunks-are-downloaded-per-slice.md). Under kills, waves scanned file groups again 164 times, and fills took 1,211 CPU-seconds instead of 386.
+**Inferred:** a holder uploads only after its whole wave has ended, so the next loss usually comes first, and each repair is exposed in the same way. Buckets now precede large shuffles in the queue of uploads.
+An upload by the task that builds an entry would shorten the exposure further, and is not built.
+
+With `cc409c10` at scale 4 on 6 workers of a loaded host, these scenarios had DuckDB's answers and stayed within twice the work:
+
+| Scenario | Task CPU | Attempts |
+|---|---|---|
+| 30% killed; half killed; all replaced | 1.26; 1.11; 1.47 | 1.06; 1.03; 1.12 |
+| Doubled | 1.38 | 1.02 |
+| The store paused; killed | 1.15; 1.33 | 1.00; 1.22 |
+| A kill every tenth of the makespan | 1.75, and 1.37 with `0cc909fa` | 1.20, and 1.23 |
 
 ### The loaded night misses its target
 

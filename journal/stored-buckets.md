@@ -23,6 +23,8 @@ scan never ends before the next loss. A cluster that lost half of its workers al
 | | **An uploaded entry may be evicted, and a task downloads what it lacks** | Built. The latest entry yields first, because a cycle would miss every least recently used one |
 | Key | By format version | Not sound. Entries depend on the readers, the hash and the time zone data, and a fix of any of them has no version. The name has both the version and the build |
 
+No other build reads these objects. It deletes them by their directory, so their format needs no fixture.
+
 ## Results
 
 The night at scale 8 on 8 workers of one thread, through the model of S3, on a busy host. One run each; equal runs differ by about 10% in CPU time and by more in wall time.
@@ -52,7 +54,7 @@ With later builds, and one of the eight workers killed and replaced by an empty 
 The doubled night misses 1.1 times the ideal. Its eight new processes compile their code during most of the remaining time.
 
 An upload costs a worker 3.7 CPU-seconds per GB, which is 1.5% of that night, and the noise hides it. On hosts whose links are tunnels on their own cores, a byte costs 13 to 19 s per GB,
-so the **computed** cost is 6% to 9% of the loaded night. One scan after a loss costs about as much. `auto` therefore uploads from the first loss on, or if a loss is expected, and a cluster without losses pays nothing.
+so the **computed** cost is 6% to 9% of the loaded night. One scan after a loss costs about as much. `auto` therefore uploads if [a loss is expected](loss-cost.md#readers-that-wait-and-uploads-that-pay), and a cluster without losses pays nothing.
 
 **The next night misses 0.7 of a first night.** It took 0.77 of the task time, and 0.97 with the later build, whose first night is faster. Its fills shuffle 0.2 GB instead of 2.1, but fills are only a sixth of a night,
 and a download of their buckets takes half of their slot time. A next night on the same workers took 0.73 before. New workers also download 0.9 lakes of column chunks and compile their code again, and
