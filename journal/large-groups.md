@@ -168,6 +168,10 @@ small runs had less warm-up than in the whole set, which lowers their ratios. Re
 
 **On that host the moving median still misses 20 CPU-s.** The narrower bins cost the small band join 13%, which also lowers its ratio. Its matches grow 20 times.
 
+The whole set ran once with `cc409c10` on six loaded cores, and passed **19 of 20**, and all 7 controls. The moving median took just over 20.0 CPU-s; an earlier build with
+the same changes took 17.5 and passed all 20. At ten times the rows, the largest ratios were 11.1 for the two `ntile`s, 10.9 for the large limit and 10.8 for the band join;
+the correlated count had 8.3. The host's load varied between the two scales, and the larger results were not compared with DuckDB.
+
 ## The cost without skew
 
 The same build ran TPC-H at scale 20 and TPC-DS at scale 10 on that host, with and without the eight `optimizer.*` switches for large groups, alternately on one warm cluster.

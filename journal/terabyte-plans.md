@@ -98,6 +98,9 @@ do not know the number of hosts, so the coordinator resolves `shuffle.remote` fo
 The store keeps the counts, not the sketches, because deleted files cannot be subtracted. A table that no run fills completely keeps its sample, and so does the
 first night. Frequent values still come from [the sample](large-groups.md#frequent-values).
 
+With `cc409c10`, 22 columns at scale 30 were within 0.99 to 1.07 of their true counts. At 1 TB, the keys of shipments, customers and invoice lines were within 4% of the counts
+that follow from the generator; that night logged none for the events. An earlier hash [miscounted evenly spaced keys](bugs/sketch-miscounts-evenly-spaced-keys.md).
+
 Wrong guess: a sketch was to cost 1 ns per value. Columns with few values stayed in its sorted list, whose binary search took 4.3% of the workers' time in the first version.
 
 ## A few frequent keys
