@@ -84,6 +84,22 @@ and then name. These differences remain:
 - The first `PollFlightInfo` waits up to 0.5 s, and later ones return after 0.5 s even without a change.
 - A `transaction_id` is ignored; the server issues none.
 
+## Row digests, text scans and small results
+
+A tester who wrote none of these changes ran them on real processes, at `4c48d001`. The reruns were repeated at `37ec18ef`.
+
+| Change | Tried | Found |
+|---|---|---|
+| Row digests, `ed353eb1` and `6b1b6732` | 76 changes of an input before a retry: swapped values, duplicates, NULLs, nested values, types, partitions, views, text files and equal rewrites | **8 writes were wrongly skipped.** `hash` equates `0.0` with `-0.0`, 1 month with 30 days, and 1 day with 24 hours, also when nested. Hashing the text of such columns too corrected all 8 in a trial build. Another order of the same named columns also counts as no change |
+| Text parsers, `aa854a35` | 36 seeded CSV, TSV and JSON Lines files, with up to 2,101 columns, fields longer than the buffer, and late changes of type | All 72 results equal the generated rows |
+| Parquet strings, `d5ece573` | 16 columns of 400,000 rows, with abandoned dictionaries, NUL bytes and nesting | The rows of 5 results and 236 pairs of bounds equal DuckDB's |
+| Small results, `223855fe` | Another user's token, a revoked right, and a store that refuses or never answers signed URLs. Its case of `DirectResultTest`, 20 times | Rights apply, and all results are right. The silent store makes the run take 63 s instead of 4 s, which only results of 1 MiB risked before. 20 of 20 passed |
+| Tasks during an fsync, `9a197574` | 240 results on a directory store, while one of two workers is killed | All equal DuckDB's |
+| Throttling, `5a7284b7` | A new client whose output bucket answers 503 for 14 s, or forever | It succeeds, or fails after 27 s with the cause |
+
+`MutatedTextTest` fails for 5 of 3,000 seeds (1427, 1627, 1830, 2234 and 2325), whose JSON string has an unpaired surrogate that only the scan refuses. No wrong row resulted, in values, nested values or names:
+each query that read such a value failed with `CORRUPT_FILE` and the file's name, and queries of other columns were right. This is unchanged.
+
 ## Not changed
 
 - Results of `sql` and Flight SQL stay in the store, because the interface keeps every saved result until it
