@@ -69,6 +69,17 @@ One pair in 50 has another form and ends the vector loop, and the Vector API can
 [Earlier compilation](jvm.md#large-workers) took a third off the CPU time of the first queries. Sampling all columns of a run at its start, as for remote tables, changed nothing measurable:
 the first stages of 27 queries started after a total of 4.7 and 5.3 s instead of 5.8 and 5.3, and the first query took 4.5 and 5.3 s instead of 4.2 and 3.2 (a busy host).
 
+## Result
+
+Commit `cc409c10` at scale 100, three alternated pairs on a quiet host, in seconds. Every answer equals DuckDB's.
+
+| | Waybill | DuckDB 2.0 | Ratio of medians | Slower queries over a second |
+|---|---|---|---|---|
+| TPC-H | 31.2, 29.9, 27.3 | 38.3, 36.8, 33.8 | 1.23 | 1 (2.65 against 1.67) and 10 (3.32, 2.04) |
+| TPC-DS | 64.7, 60.7, 62.2 | 126.1, 114.5, 117.7 | 1.89 | 1 (1.62, 0.35), 4 (1.93, 1.88) and 11 (1.93, 1.12) |
+
+Planning takes 11% of the slot time in both, and stage tails 12% and 16%. In TPC-H, slots wait 7% of the time for another task's filter or hash table, against 4% in an earlier measurement; I did not find out why.
+
 ## What stands in the way
 
 | Target | Obstacle and its measurement |
