@@ -51,7 +51,7 @@ Ids are stable; a withdrawn promise leaves a gap. The [third](third-audit.md) an
 | G29 | A zone that is silent for under six worker timeouts loses no workers and no outputs. | docs/guarantees.md: Zones |
 | G30 | A full worker moves shuffle files to the store and serves them from there; they are deleted with their shuffle, or within 5 minutes after the worker has ended. | docs/disk-space.md: A full worker |
 | G31 | Page groups, merges, shared fetches, subdivided partitions and the division of large groups affect no result. | docs/shuffle.md: Small blocks; docs/planner.md: Large groups |
-| G32 | A worker that computes 2.5 times as slowly as the median is `EXCLUDED` for 2 minutes or more and keeps serving its outputs. At most one of 16 workers lags, and none if the buckets need every disk. | docs/guarantees.md: Worker failures |
+| G32 | From 64 workers on, a worker that computes 2.5 times as slowly as the median is `EXCLUDED` for 2 minutes or more and keeps serving its outputs. At most one of 16 workers lags, and none if the buckets need every disk. | docs/guarantees.md: Worker failures |
 | G33 | A reader of a source that accepts connections but sends nothing keeps what it has fetched, and repeats its request after 20 s and 40 s before its task fails. | docs/guarantees.md: Worker failures |
 | G34 | A reader that waits for a lost output leaves its core and queue space to other stages, so it cannot block the recomputation. | docs/guarantees.md: While lost outputs are recomputed |
 

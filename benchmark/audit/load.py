@@ -1,6 +1,7 @@
 """Runs all clients at once against a cluster, and reads every acknowledged result again when the faults have ended."""
 
 import contextlib
+import http.client
 import re
 import threading
 import time
@@ -95,7 +96,7 @@ class Load:
         previous_values: dict[tuple[str, str], int] = {}
         while not is_ending.wait(1):
             for url in self.target.coordinator_urls:
-                with contextlib.suppress(OSError):
+                with contextlib.suppress(OSError, http.client.HTTPException):
                     text = self.target.send_request(f"{url}/metrics", timeout=1).decode()
                     for name, number in re.findall(r"^waybill_(\w+)_total (\S+)$", text, re.MULTILINE):
                         value, previous_value = int(float(number)), previous_values.get((url, name), 0)

@@ -57,7 +57,9 @@ class SparkClient:
         assert self._process.stdin and self._process.stdout
         request = {"name": name, "day": day, "settings": draw_settings(session.random)}
         print(json.dumps(request | {"path": self._get_result_path()}), file=self._process.stdin, flush=True)
-        if not select.select([self._process.stdout], [], [], OPERATION_TIMEOUT_SECONDS)[0]:
+        poller = select.poll()
+        poller.register(self._process.stdout, select.POLLIN)
+        if not poller.poll(1000 * OPERATION_TIMEOUT_SECONDS):
             session.history.record_event("timeout", name=f"PySpark {request}")
             raise ClientStateUnknownError(name)
         message = json.loads(self._process.stdout.readline())

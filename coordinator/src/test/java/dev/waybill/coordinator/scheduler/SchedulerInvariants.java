@@ -40,13 +40,13 @@ public final class SchedulerInvariants {
         .toList();
   }
 
-  /** Returns the stage's attempt count. */
   public static long countOutputScans(Scheduler scheduler) {
     return scheduler.stages.getStages().stream()
         .mapToLong(stage -> stage.outputs.getScanCount())
         .sum();
   }
 
+  /** Returns the stage's attempt count. */
   private static int verifyStage(StageExecution stage, WorkerRegistry workers) {
     int attemptCount = 0;
     for (int taskIndex = 0; taskIndex < stage.layout.getTaskCount(); taskIndex++) {
