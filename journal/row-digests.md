@@ -14,7 +14,7 @@ delivered the same rows again, or a compaction followed a load of another day, t
 The digest has the count and the sum of the 63-bit hashes of the whole rows that pass the conditions by which each scan selects files.
 The first version covered only the used columns of the rows that pass all of the scan's filters. 14 of the model's 2,000 seeds rejected that: a `DELETE` or `UPDATE` was reused
 after late data that it would have ignored. No row was wrong, but the contract calls that input changed, and the rest of its file then has to run again.
-It does not cover the position of a row, from which random values derive. Values that SQL considers equal, such as `0.0` and `-0.0`, have one hash.
+It does not cover the position of a row, from which random values derive. Floating-point numbers and intervals are hashed as text, because `hash` has one value for `0.0` and `-0.0`, and for a month and 30 days. The independent tester (a model) found that a retry missed those changes.
 
 **It needs no log record.** A digest is a function of the statement and the selected files, so it is stored under a key that derives from both. The files' id
 is already in each commit. The same function therefore records a digest before a write, and computes the current one for a retry, once per set of files.

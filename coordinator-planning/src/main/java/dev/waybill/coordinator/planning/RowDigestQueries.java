@@ -117,6 +117,12 @@ final class RowDigestQueries {
             .sorted(Comparator.comparing(Field::name))
             .toList();
     List<Expression> values = new ArrayList<>(Lists.map(fields, scan::getOutput));
+    for (Field field : fields) {
+      // HASH equates -0.0 with 0.0, and 1 month with 30 days. Their texts differ.
+      if (field.type().containsType(type -> type.isFloatingPoint() || type.isInterval())) {
+        values.add(SpecialForms.createCast(scan.getOutput(field), Type.VARCHAR));
+      }
+    }
     values.add(Literal.of(Type.BIGINT, 0L));
     Column hash = allocator.createColumn(Type.BIGINT);
     List<AggregateCall> calls =

@@ -236,6 +236,23 @@ class RerunTest extends WriteFixture {
     assertThat(runSql("FROM t ORDER BY v")).isEqualTo(expectedRows);
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          INTERVAL 1 MONTH | INTERVAL 30 DAYS
+          ['0'::DOUBLE]    | ['-0'::DOUBLE]
+          """)
+  void appendsAgainAfterAChangeToAValueThatComparesEqual(String before, String after) {
+    runSql("CREATE TABLE s AS SELECT %s AS v".formatted(before), "CREATE TABLE t (v VARCHAR)");
+    String append = "a: INSERT INTO t SELECT v::VARCHAR FROM s";
+    rerunFiles("a", append);
+    runSql("INSERT OVERWRITE s SELECT " + after);
+
+    assertThat(rerunFiles("a", append)).containsExactly("a executed");
+  }
+
   @Test
   void repeatsTheQueriesAndCreationsThatReadAnotherTimeButNoModification() {
     runSql("CREATE TABLE t (v TIMESTAMP)");
