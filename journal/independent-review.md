@@ -90,7 +90,7 @@ A tester who wrote none of these changes ran them on real processes, at `4c48d00
 
 | Change | Tried | Found |
 |---|---|---|
-| Row digests, `ed353eb1` and `6b1b6732` | 76 changes of an input before a retry: swapped values, duplicates, NULLs, nested values, types, partitions, views, text files and equal rewrites | **8 writes were wrongly skipped.** `hash` equates `0.0` with `-0.0`, 1 month with 30 days, and 1 day with 24 hours, also when nested. Hashing the text of such columns too corrected all 8 in a trial build. Another order of the same named columns also counts as no change |
+| Row digests, `ed353eb1` and `6b1b6732` | 76 changes of an input before a retry: swapped values, duplicates, NULLs, nested values, types, partitions, views, text files and equal rewrites | **8 writes were wrongly skipped.** `hash` equates `0.0` with `-0.0`, 1 month with 30 days, and 1 day with 24 hours, also when nested. Hashing the text of such columns too corrected all 8, as a repetition at `e4ac61cb` confirmed. Another order of the same named columns also counts as no change |
 | Text parsers, `aa854a35` | 36 seeded CSV, TSV and JSON Lines files, with up to 2,101 columns, fields longer than the buffer, and late changes of type | All 72 results equal the generated rows |
 | Parquet strings, `d5ece573` | 16 columns of 400,000 rows, with abandoned dictionaries, NUL bytes and nesting | The rows of 5 results and 236 pairs of bounds equal DuckDB's |
 | Small results, `223855fe` | Another user's token, a revoked right, and a store that refuses or never answers signed URLs. Its case of `DirectResultTest`, 20 times | Rights apply, and all results are right. The silent store makes the run take 63 s instead of 4 s, which only results of 1 MiB risked before. 20 of 20 passed |
