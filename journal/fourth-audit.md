@@ -63,3 +63,9 @@ One query failed with `DISK_FULL`, because its sort exceeded that run's disks of
 
 On 66 workers of `cc409c10`, with one stopped in the same way and 12 faults, all 569 results were right. The audit's PySpark client crashed at once, because `select` refuses descriptors above 1,023; it now uses `poll`.
 The slow worker was never excluded as lagging, and why was not determined. **So no audit has reached that exclusion.**
+
+## An open violation
+
+A last run of `9651f71c` on S3, with seed 413 and 25 faults, had 75 right results and **one violation of `NO_ORPHAN_FILES`**: 64 shuffle files of an ended worker were still in the store 335 s after the last election.
+`OffloadCleaner` first runs after 3,000 ticks of a leader. A late tick is never made up, so the promised 5 minutes have no margin, and each failover starts them again.
+That cause is inferred from the code and the host's load average of over 200. Whether the files would have been deleted later was not observed. The run on the directory store above waited 290 s for its sweep.
