@@ -14,7 +14,10 @@ import org.slf4j.LoggerFactory;
 /** Deletes the shuffle files that ended incarnations have left in the store. */
 public final class OffloadCleaner {
   private static final Logger LOGGER = LoggerFactory.getLogger(OffloadCleaner.class);
-  private static final long INTERVAL_MILLIS = TimeUnit.MINUTES.toMillis(5);
+
+  /** Late ticks and failovers delay a cleanup, which is promised within 5 minutes. */
+  private static final long INTERVAL_MILLIS = TimeUnit.MINUTES.toMillis(1);
+
   private static final Pattern INCARNATION_NAME = Pattern.compile("[0-9a-f-]{36}/");
 
   private final SchedulerContext context;
