@@ -68,4 +68,4 @@ The slow worker was never excluded as lagging, and why was not determined. **So 
 
 A last run of `9651f71c` on S3, with seed 413 and 25 faults, had 75 right results and **one violation of `NO_ORPHAN_FILES`**: 64 shuffle files of an ended worker were still in the store 335 s after the last election.
 `OffloadCleaner` first runs after 3,000 ticks of a leader. A late tick is never made up, so the promised 5 minutes have no margin, and each failover starts them again.
-That cause is inferred from the code and the host's load average of over 200. Whether the files would have been deleted later was not observed. The run on the directory store above waited 290 s for its sweep.
+The interval is now one minute; the audit was not repeated with it. That cause is inferred from the code and the host's load average of over 200. Whether the files would have been deleted later was not observed. The run on the directory store above waited 290 s for its sweep.

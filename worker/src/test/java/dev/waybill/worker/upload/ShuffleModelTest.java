@@ -310,12 +310,10 @@ class ShuffleModelTest {
   }
 
   private void startWorker() throws IOException {
-    // The reader also indexes its local copies, which can have thousands of runs.
-    int minIndexBytes = workers.isEmpty() ? 1 << 20 : 256 << 10;
     var limits =
         new ShuffleLimits(
             /* outputMemoryBytes= */ choose(random, 0, 2 << 20, 8 << 20, 64 << 20),
-            /* indexMemoryBytes= */ choose(random, minIndexBytes, 8 << 20),
+            /* indexMemoryBytes= */ choose(random, 256 << 10, 8 << 20),
             /* writerBufferBytes= */ choose(random, 1 << 20, 8 << 20, 32 << 20),
             /* fetchWindowBytes= */ choose(random, 256 << 10, 8 << 20),
             /* arrayPoolBytes= */ 4 << 20,
