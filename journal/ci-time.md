@@ -38,3 +38,15 @@ With these changes and 16 more cluster classes, a run used 69 CPU-minutes instea
 average of 75 to 100. The time on an idle host has not been measured.
 
 Two classes of the module `testing` matched no job's pattern, and had not run since the jobs were divided. The script now fails unless each class has a report.
+
+## One JVM for the simulations
+
+The simulations had grown to 24 of the suite's 110 CPU-minutes. Their profile is flat, and about half of that time was the JIT compiler, which each of six forks ran on the same scheduler.
+
+| Eight costly classes on a loaded host, one run each | CPU-seconds |
+|---|---|
+| Four forks, with the profiler | 855 |
+| Four forks, C1 only | 789, and no shorter |
+| **Four threads of one JVM,** without `WorkerChurnTest`, which measures the heap and took 113 s | 350 |
+
+In the whole suite, the coordinator's tests fell from 24.4 to 14.0 CPU-minutes. The static checks remain the longest job, because they are one chain of modules.

@@ -524,3 +524,45 @@ the ciphers earlier, and were not measured in this way.
 
 **Start-up.** `run --data` with one query on a small table and the default shape takes 1.4 s, or 2.2 s without
 start-up caches. Creating the caches takes 16 s.
+
+## The main benchmarks on `26d16563`
+
+The methods are those of [the manual](../docs/performance.md), with the seeds 7717 and 7411. Comet ran at scale 30.
+Copying the loaded night's results to an `s3://` directory after its end took 48 s, or 8%.
+
+| Night | Hosts | Makespan | Tables downloaded, in lakes | Discarded task time | Coordinator | Answers |
+|---|---|---|---|---|---|---|
+| **Loaded:** 79 GB, 32 workers | A | **620** | 1.0 | 0.04% | 404 MiB | All 300 digests equal those on B |
+| The same with the release | A | 290 queries after 2,258, then canceled | 7.4 | | 376 MiB | All 290 digests equal |
+| The next night | A | 367: 0.59 of the first; the target of 0.5 is **not met** | 0.03 | | 534 MiB | Not compared |
+| Loaded, with the store on five other hosts | B | 620 | 1.0 | 0.2% | 397 MiB | 61 of 61 equal DuckDB |
+| 74 GB on 30 workers, with TLS | C | 572 | | | 397 MiB | 29 of 29 equal DuckDB |
+| **Terabyte:** 987 GB, 400 workers | D | **1,050**; the target of 750 is **not met** | 1.2 | 4.1% | 802 MiB | 39 of 39 equal DuckDB |
+
+| Night | Losses | Makespan | Ratio (target) | Answers |
+|---|---|---|---|---|
+| Loaded, on B | Every 30 s | 886 | 1.43 (1.3; **not met**) | All 300 digests equal |
+| Loaded, on B | Every 30 s, with a notice | 865 | 1.39 (1.2; **not met**) | All 300 digests equal |
+| Terabyte, on D | Every 18 s; the leader is killed once and restarted | 1,577 | 1.50 (1.3; **not met**) | **3 of 300 results were [wrong](full-size-nights.md#three-wrong-answers)** |
+
+| Workload | Makespan: this commit / the release | Workers' CPU-seconds | CPU ratio |
+|---|---|---|---|
+| The night at scale 40, from local files | 54.9, 53.1, 56.8 / 75.3, 63.9, 63.7 | 1,270, 1,218, 1,289 / 1,931, 1,578, 1,626 | 78%; the target of 50% is **not met** |
+| The second workload at scale 20 | 24.9, 25.1, 22.8 / 24.9, 27.7, 24.0 | 594, 555, 571 / 575, 658, 565 | 99%; the target of 60% is **not met** |
+| The packed night, two pairs | 68.1, 67.7 / 137.9, 139.4: 2.04× faster | 1,892, 1,896 / 3,883, 3,914 | 49% |
+
+| Scale 100 | Waybill | DuckDB 2.0 | Speedup (target: 2×) | Workers' CPU-seconds per TB | Queries over a second that are slower than DuckDB's |
+|---|---|---|---|---|---|
+| TPC-H | 36.0, 32.1, 32.8 | 40.9, 37.2, 35.9 | 1.13×; **not met** | 6,900 | 1, 4, 10, 22; up to 2.2 times |
+| TPC-DS | 81.0, 82.1, 79.3 | 125.7, 129.3, 123.9 | 1.55×; **not met** | 16,700 | 1, 4, 10, 11, 38, 39a, 72, 87; up to 6.6 times |
+
+| | Result | Settings |
+|---|---|---|
+| Waybill | 300 queries in **97 s**; 97 of 97 equal DuckDB | As for the loaded night |
+| Comet | 298 queries in 1,005 s, and one more at 1,149 s. The last was unfinished after 30 minutes. Results were not compared | 8 queries at a time, 3 tasks and 6 GB per host, 90 partitions, hash joins, results on local disks |
+
+| Forced query | This commit | The release | Ratio of medians |
+|---|---|---|---|
+| First of a cluster | 54.2, 56.8, 52.8 | 68.1, 61.8, 51.1 | 0.88 |
+| Second | 23.7, 24.5, 23.9 | 29.8, 28.4, 25.0 | 0.84 |
+| Coordinator's peak RSS, MiB | 313 to 323 | 262 to 265 | |

@@ -167,7 +167,7 @@ All digests of the same queries are equal. DuckDB computed 67 results of the fir
 
 ### `26d16563`, seed 7717
 
-[The manual](../docs/performance.md#the-night-at-full-size) has the set-up. These hosts differed more than any before: generating one host's share of the lake took between 4 and 15 minutes.
+[The earlier figures](earlier-figures.md#the-main-benchmarks-on-26d16563) name the runs. These hosts differed more than any before: generating one host's share of the lake took between 4 and 15 minutes.
 The single changes were measured on one host, each in its own entry, and were not separated here.
 
 | | Loaded, `60ec7046` | Loaded | Loaded with losses, other hosts | Terabyte | Terabyte with losses |
@@ -222,3 +222,60 @@ Questions, before a further terabyte night:
 - Is a night with losses and a leader kill right on about 400 slots? 65 hosts with 130 workers of three threads have the same page groups, at a third of the cost.
 - Do the changes for slow hosts and for losses gain on real hosts, each against the previous build on the same hosts?
 - On the final build: what do the terabyte night and its night with losses take, and are all their digests equal?
+
+### On 130 workers
+
+174 GB on 65 hosts, seed 8101, one run each and in this order. The losses are one every 25 s and a leader kill. All 300 digests of every run equal the first one's, and 38 of those equal DuckDB.
+
+| Build | Threads per worker | Faults | Makespan, s | Slot-seconds: waiting for the network; discarded |
+|---|---|---|---|---|
+| `b5f1af2c` | 1 | None | 307 | 4,830; 119 |
+| `b5f1af2c` | 3 | Losses | 489 | |
+| `985e3c86`, with the [exclusion of lagging workers](lagging-workers.md) | 1 | None | 304 | 4,670; |
+| `26d16563`, with the repeated page | 3 | Losses | 516 | |
+| `1ccdae39`, with steadier speeds and the first [changes for losses](loss-cost.md) | 1 | None | 296 | 3,780; 168 |
+| `1ccdae39` | 1 | Losses | 389: 1.32 times | 6,650; 1,820 |
+
+**Wrong guess.** 390 slots were not enough to show the repeated page: the defective build was right too, so this night says nothing about the fix. The defect probably also needs
+the row counts of the terabyte night. [Its entry](bugs/uploaded-page-is-read-twice.md) has the tests that do show it.
+
+With `cbda9078` and seed 8102, the loaded night took 442 s, and 588 s with a loss every 30 s: 1.33 times.
+
+### `cc409c10`, seed 8717
+
+[The manual](../docs/performance.md#the-night-at-full-size) has the set-up. Every result of the nights with losses has the digest of the night without.
+
+| | Loaded, `60ec7046` | Loaded, other hosts | The same with losses | Terabyte | Terabyte with losses |
+|---|---|---|---|---|---|
+| Makespan, s; the limit is 290 | 2,011 | **485** | 745 | **688** | 972 |
+| Half, 90% and all of the workers done, s | | 484, 485, 485 | 743, 744, 744 | 687, 687, 688 | 967, 971, 972 |
+| A query: median, slowest 1% | | 320, 459 | 469, 703 | 332, 671 | 531, 923 |
+| Tasks computing, waiting for a core, network, disk, % | | 45, 40, 6, 8 | 35, 40, 12, 7 | 36, 38, 16, 7 | 29, 38, 24, 6 |
+| Hosts idle, % | 6 | 6 | 9 | 12 | 18 |
+| CPU-seconds of tasks; of all workers' threads | 15,900; | 7,160; 9,820 | 8,450; 13,400 | 100,000; 147,000 | 107,000; 174,000 |
+| Sent, disk reads, disk writes, GB | 1,550, 1,765, 1,226 | 201, 386, 252 | 363, 460, 334 | 3,541, 5,558, 3,950 | 5,129, 6,656, 5,445 |
+| Discarded slot-seconds; of those, recomputation | | 11; 0 | 2,800; 2,230 | 4,750; 22 | 26,600; 9,320 |
+| Longest task, s | | 24 | 25 | 100 | 79 |
+| Remaining time within 25%, from half-time to 95% | | 7 of 10 samples | 3 of 17 | 7 of 15 | 20 of 22 |
+
+| Phase of the terabyte night | Start | Half of the workers done | 90% | Last | Slot-seconds | Computing, waiting for a core, network, disk, % |
+|---|---|---|---|---|---|---|
+| Scans | 9 | 514 | 572 | 583 | 42,000 | 30, 52, under 2, 11 |
+| Bucket fills | 15 | 596 | 597 | 686 | 62,300 | 34, 41, 16, 7 |
+| Tasks on buckets | 105 | 687 | 687 | 688 | 125,100 | 41, 31, 17, 6 |
+| Readers of shuffles | 22 | 683 | 687 | 688 | 31,900 | 29, 40, 28, under 2 |
+
+The tail is under 1 s. The last tasks belong to q265, whose buckets were filled last. Lagging workers were excluded 24 times. One worker was removed for missed heartbeats,
+and no bucket was uploaded because of it. The hosts and the seed differ from those of the night of 1,050 s, so **the difference is not the gain of the changes**; the night on 130 workers gained 4%.
+
+**What stands between 688 s and 580 s.** The hosts are busy for 88% of the time, and the workers' threads alone need 368 s per core. Tunnels, the model and the hypervisor take another 34% of the hosts.
+Per GB, the workers use 149 CPU-seconds against 124 on 32 workers, mostly for twice the network threads' time. Slow workers account for 9% of the slot time, and the network for 10%.
+
+**What stands between the nights with losses and 1.3 times.** The loaded night took 1.33 times as long with one build, seed and set of hosts, and 1.54 times with a later build on others.
+One run each cannot tell a regression from that variation. Of the 3,540 additional CPU-seconds, tasks take 1,290, the store's and the uploading threads 1,300, and new JVMs 710; the hosts also send 162 GB more.
+At a terabyte, the tasks' CPU time rises only 7%, but their waits for the network double.
+
+With a notice, the loaded night discarded only 390 slot-seconds and still took 735 s. The copies and the new JVMs, and not the repeated work, are therefore most of the cost.
+
+On the release's hosts, the loaded night took 558 s with the same task CPU time as the night of 485 s. Its tasks waited 15% for the network instead of 6%, and the hosts idled for 16%.
+Workers of one host were reported unreachable during or after all three nights there, so the next night's ratio and the night with TLS include that host's delays.
