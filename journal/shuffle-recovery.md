@@ -107,6 +107,18 @@ The drains [downloaded stored outputs repeatedly](bugs/stored-chunks-are-downloa
 **Inferred:** a holder uploads only after its whole wave has ended, so the next loss usually comes first, and each repair is exposed in the same way. Buckets now precede large shuffles in the queue of uploads.
 An upload by the task that builds an entry would shorten the exposure further, and is not built.
 
+`cc409c10` has both changes, and finished both nights. One run each on another such host, whose fault-free night took 133 s and 1,560 CPU-seconds, so a worker was replaced every 2.7 s.
+All 300 digests of each night equal those of the fault-free night, which was not compared with DuckDB at this scale.
+
+| Scenario | Makespan, s | Task CPU | Attempts | Buckets built again |
+|---|---|---|---|---|
+| 143 kills | 383: 2.9 times | 1.62 | 1.51 | 375 |
+| 105 drains | 285: 2.1 times | 1.34 | 1.16 | 129 |
+| 6 of 12 workers drain at 54 s | 210; the ideal is 212 | 0.99 | 0.98 | 0 |
+| 6 workers become 12 at 106 s | 169; the ideal is 186 | 0.85 | 0.94 | 0 |
+
+The ideals divide the work of the night on 12 workers by the capacity. That favors the doubled night, which needed less CPU time; by its own, the ideal is about 167 s.
+
 With `cc409c10` at scale 4 on 6 workers of a loaded host, these scenarios had DuckDB's answers and stayed within twice the work:
 
 | Scenario | Task CPU | Attempts |
