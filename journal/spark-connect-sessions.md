@@ -53,3 +53,9 @@ to be durable first, and a run orders its statements by the tables that they nam
 
 Four concurrent aggregations of windows over 10 million events took 4.5, 4.0 and 3.7 CPU-seconds on the worker, and 7.3, 6.8 and 6.0 with reuse off,
 alternately, each on a fresh copy of the table and with equal rows.
+
+## A client that hung at exit
+
+One run of the test suite hung after `IsolationTest` had sent its last request. The client had one Python thread left, in `SparkSession.__del__`, which waited for a lock in gRPC's `Channel._close`.
+The coordinator had no request in progress. The lock's holder was probably a daemon thread that the interpreter had stopped, so keeping references to the sessions does not help at exit.
+The tests now remove that finalizer in an `atexit` handler. The hang was seen once and was not reproduced.

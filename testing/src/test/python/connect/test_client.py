@@ -1,5 +1,6 @@
 """Uses the stock PySpark client against the cluster that SparkConnectTest has started."""
 
+import atexit
 import contextlib
 import datetime
 import decimal
@@ -19,6 +20,7 @@ from check_faults import FaultyProxy
 from pyspark.errors import AnalysisException, ParseException, PySparkException, UnsupportedOperationException
 from pyspark.sql import Observation, SparkSession, Window
 from pyspark.sql import functions as F
+from pyspark.sql.connect.session import SparkSession as ConnectSession
 
 VALUES_BY_TYPE = {
     "boolean": True,
@@ -41,8 +43,10 @@ VALUES_BY_TYPE = {
     "void": None,
 }
 
-# The finalizer of a session can deadlock if the garbage collector runs it during a request, also one at exit.
+# The finalizer of a session can deadlock if the garbage collector runs it during a request.
 RETAINED_SESSIONS = []
+# At exit, that finalizer can wait for a lock of gRPC whose daemon thread the interpreter has already stopped.
+atexit.register(delattr, ConnectSession, "__del__")
 
 
 def open_session(variable="ADMINISTRATOR_URL"):
